@@ -22,10 +22,10 @@ demo: setup
 	cargo build $(ALL) --bins
 	target/release/larkspur-lab run testing/scenarios/demo.toml
 
-## test: every test; the one that builds a network in namespaces needs root, and otherwise says so
+## test: every test; those with namespaces or volumes need root, and otherwise say so
 test: build-tests
 	@scripts/need jq xz-utils
-	@[ "$$(id -u)" != 0 ] || scripts/need iproute2 nftables strace
+	@[ "$$(id -u)" != 0 ] || scripts/need e2fsprogs iproute2 mount nftables strace
 	scripts/test all
 	cargo test $(ALL) --doc
 	target/release/examples/embed

@@ -40,6 +40,7 @@ pub struct Args {
 /// Runs `larkspur-lab ideal`.
 pub fn main(args: &Args) -> Result<()> {
     let (scenario, scratch) = (Scenario::load(&args.scenario, args.scale)?, tempfile::tempdir()?);
+    scenario.refuse_real_machines()?;
     let first_state: FirstState = match &args.first_state {
         Some(cached) => {
             clone_store(&cached.join("state"), scratch.path())?;

@@ -7,11 +7,13 @@ pub mod disk;
 pub mod dump;
 pub mod ideal;
 pub mod link;
+pub mod machine;
 pub mod peer;
 pub mod projection;
 mod report;
 pub mod runner;
 pub mod scenario;
+mod shared;
 pub mod simulate;
 
 /// The time in milliseconds since 1970, as headers and logs have it.

@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, dump, ideal, link, peer, projection, runner, scenario, simulate};
+use larkspur_lab::{
+    chain, dump, ideal, link, machine, peer, projection, runner, scenario, simulate,
+};
 use larkspur_simulator::{self as simulator, CountingAllocator};
 use mimalloc::MiMalloc;
 
@@ -49,6 +51,9 @@ enum Command {
     /// A process that carries some of a run's connections
     #[command(hide = true)]
     Relay(link::relay::Args),
+    /// The device under one node's volume
+    #[command(hide = true)]
+    Device(machine::device::Args),
     /// What every process of a run begins as
     #[command(hide = true)]
     Child(runner::child::Args),
@@ -84,6 +89,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Chain(args) => chain::main(args)?,
         Command::Peer(args) => peer::main(&args)?,
         Command::Child(args) => match runner::child::main(&args)? {},
+        Command::Device(args) => machine::device::main(&args)?,
         Command::Relay(args) => link::relay::main(&args)?,
     }
     Ok(true)

@@ -1,6 +1,6 @@
 //! The C library's functions that the shim replaces, on 64-bit Linux.
 //!
-//! All of the shim's `unsafe` is here. Each replacement has the contract of the function that it
+//! Each replacement has the contract of the function that it
 //! replaces, and hands its arguments on unchanged, but for a write's length, which may shrink.
 
 use std::cell::Cell;
@@ -26,7 +26,7 @@ const O_APPEND: c_int = 0o2000;
 const O_CREAT: c_int = 0o100;
 const O_TRUNC: c_int = 0o1000;
 const PROT_READ_WRITE: c_int = 3;
-const RTLD_NEXT: isize = -1;
+pub(crate) const RTLD_NEXT: isize = -1;
 const SEEK_CUR: c_int = 1;
 const SEEK_END: c_int = 2;
 
@@ -36,7 +36,7 @@ type Buffer = *const c_void;
 unsafe extern "C" {
     safe fn __errno_location() -> *mut c_int;
     safe fn lseek(fd: c_int, offset: i64, whence: c_int) -> i64;
-    fn dlsym(handle: isize, name: Text) -> *mut c_void;
+    pub(crate) fn dlsym(handle: isize, name: Text) -> *mut c_void;
     fn fcntl(fd: c_int, command: c_int, ...) -> c_int;
     fn mmap(at: *mut u8, len: usize, prot: c_int, flags: c_int, fd: c_int, from: i64) -> *mut u8;
 }

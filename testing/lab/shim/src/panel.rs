@@ -11,6 +11,10 @@ pub(crate) const PANEL_VARIABLE: &str = "LARKSPUR_SHIM_PANEL";
 /// Names the ledger's folder. Without it no ledger is kept.
 pub(crate) const LEDGER_VARIABLE: &str = "LARKSPUR_SHIM_LEDGER";
 
+/// Has the address of the lab's exit, and then the first and last port of its doors, with spaces between them.
+/// Every node gets it, so its name is none that a node would take for a misspelt setting.
+pub(crate) const EXIT_VARIABLE: &str = "LAB_SHIM_EXIT";
+
 /// The panel's 64-bit words, in order. The lab writes the switches and the shim the counters.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Word {

@@ -9,7 +9,7 @@ use larkspur_adversary::lies::answer_with_chunks;
 use larkspur_chain::{BlockRef, Header, TrustedHeader, ancestors};
 use larkspur_net::{Contact, Event, NetworkHandle, PeerId};
 use larkspur_state::recipients::{Recipients, Role, Step};
-use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response, WantedChunks};
+use larkspur_wire::{Encoding, Gossip, MAX_HEADERS, Request, Response, WantedChunks};
 
 use super::Validators;
 use super::producer::Made;
@@ -18,8 +18,12 @@ use crate::scenario;
 /// How often the recipients are looked at: soon enough after a kill that no root is late.
 const TICK: Duration = Duration::from_millis(100);
 
-/// A peer with this much unread gets no more answers.
+/// The requests of a peer with this much unread wait until it has read more.
 const MAX_UNSENT_BYTES: u64 = 2 << 20;
+/// How often those are looked at. Sending so much takes 3 ms at 5 Gbit/s.
+const ROOM_POLL: Duration = Duration::from_millis(2);
+/// No node has so many requests open. One that sends more loses those.
+const MAX_WAITING_REQUESTS: usize = 1_024;
 
 /// What the announcer hears of.
 pub(super) enum News {
@@ -35,6 +39,8 @@ pub(super) struct Announcer {
     recipients: Recipients,
     /// The index of the node at each connection.
     peers: HashMap<PeerId, usize>,
+    /// The requests that each has sent and that are not answered yet, oldest first. No list is empty.
+    waiting: HashMap<PeerId, VecDeque<(u64, Encoding, Request)>>,
     /// Consecutive blocks, oldest first.
     recent: VecDeque<Made>,
     retained: usize,
@@ -58,6 +64,7 @@ impl Announcer {
             recipients: Recipients::new(roles, chain.root_interval, Instant::now()),
             contacts: guests.into_iter().map(|(_, contact)| contact).collect(),
             peers: HashMap::new(),
+            waiting: HashMap::new(),
             recent: VecDeque::new(),
             handovers: Vec::new(),
             headers: HashMap::new(),
@@ -69,13 +76,15 @@ impl Announcer {
     pub(super) fn run(mut self, news: &Receiver<News>) {
         let mut tick = Instant::now();
         loop {
-            match news.recv_timeout(tick.saturating_duration_since(Instant::now())) {
+            let until_tick = tick.saturating_duration_since(Instant::now());
+            match news.recv_timeout(if self.waiting.is_empty() { until_tick } else { ROOM_POLL }) {
                 Ok(News::Made(made)) => self.add(made),
                 Ok(News::Handover(header)) => self.keep_if_handover(&header),
                 Ok(News::Net(event)) => self.hear(event),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
+            self.answer_waiting();
             if Instant::now() >= tick {
                 self.seat();
                 tick = Instant::now() + TICK;
@@ -143,15 +152,17 @@ impl Announcer {
                 self.announce(peer, MAX_HEADERS);
             }
             Event::Message { peer, raw, .. } => {
-                if self
-                    .answer(peer, &raw)
-                    .is_some_and(|number| number.saturating_add(1) >= self.head())
-                    && let Some(node) = self.peers.get(&peer)
-                {
-                    self.recipients.seen(*node, Instant::now());
+                if let Ok(Gossip::Holding { blocks: Some(blocks), .. }) = Gossip::decode(&raw) {
+                    self.note_block(peer, *blocks.end());
+                } else if let Ok(request) = Request::decode(&raw) {
+                    let waiting = self.waiting.entry(peer).or_default();
+                    if waiting.len() < MAX_WAITING_REQUESTS {
+                        waiting.push_back(request);
+                    }
                 }
             }
             Event::Disconnected { peer, .. } => {
+                self.waiting.remove(&peer);
                 let left = self.peers.remove(&peer);
                 if let Some(node) = left.filter(|node| !self.peers.values().any(|at| at == node)) {
                     self.recipients.gone(node);
@@ -165,15 +176,37 @@ impl Announcer {
         answer_with_chunks(wanted, bytes, recent, &self.validators)
     }
 
-    /// Answers a request. Returns the newest block that the message shows its sender to have.
-    fn answer(&self, peer: PeerId, raw: &Raw) -> Option<u64> {
-        if let Ok(Gossip::Holding { blocks, .. }) = Gossip::decode(raw) {
-            return Some(*blocks?.end());
+    /// Notes that `peer` has the block with this `number`, or has been sent it.
+    fn note_block(&mut self, peer: PeerId, number: u64) {
+        if number.saturating_add(1) >= self.head()
+            && let Some(node) = self.peers.get(&peer)
+        {
+            self.recipients.seen(*node, Instant::now());
         }
-        let (id, encoding, request) = Request::decode(raw).ok()?;
-        if self.network.unsent(peer) > MAX_UNSENT_BYTES {
-            return None;
+    }
+
+    /// Answers each peer for as long as it has room.
+    fn answer_waiting(&mut self) {
+        for (peer, mut requests) in std::mem::take(&mut self.waiting) {
+            while self.network.unsent(peer) <= MAX_UNSENT_BYTES
+                && let Some(request) = requests.pop_front()
+            {
+                if let Some(number) = self.answer(peer, request) {
+                    self.note_block(peer, number);
+                }
+            }
+            if !requests.is_empty() {
+                self.waiting.insert(peer, requests);
+            }
         }
+    }
+
+    /// Answers a request. Returns the number of the newest block that it has sent.
+    fn answer(
+        &self,
+        peer: PeerId,
+        (id, encoding, request): (u64, Encoding, Request),
+    ) -> Option<u64> {
         let Request::GetBlocks { first, count, bytes } = request else {
             let answer = match request {
                 Request::GetHandovers { first, bytes } => {
@@ -206,7 +239,6 @@ mod tests {
     use alloy_primitives::{B256, Bytes};
     use larkspur_net::{Config, random_key};
     use larkspur_trie::Span;
-    use larkspur_wire::Encoding;
 
     use super::*;
     use crate::chain::NETWORK_ID;
@@ -216,14 +248,22 @@ mod tests {
         NetworkHandle::start(config, on_event).unwrap()
     }
 
-    #[test]
-    fn a_peer_gets_the_blocks_in_the_window_and_no_older_ones_and_no_state() {
+    /// A chain that keeps three of these blocks, and a peer that it has called.
+    struct Pair {
+        network: NetworkHandle,
+        head: TrustedHeader,
+        follower: NetworkHandle,
+        peer: PeerId,
+        inbox: Receiver<Event>,
+    }
+
+    fn pair(blocks: [Vec<u8>; 5]) -> Pair {
         let chain = scenario::Chain { retained_roots: 3, ..scenario::Chain::default() };
         let (validators, (news, heard)) = (Validators::new(1, &chain), channel());
         let mut head = validators.first(B256::ZERO);
-        for byte in 1..=5 {
-            head = validators.next(&head, 0, B256::ZERO, &[byte]);
-            news.send(News::Made((head.clone(), vec![byte].into()))).unwrap();
+        for block in blocks {
+            head = validators.next(&head, 0, B256::ZERO, &block);
+            news.send(News::Made((head.clone(), block.into()))).unwrap();
         }
         let (events, inbox) = channel();
         let follower = start(move |event| {
@@ -237,6 +277,34 @@ mod tests {
         std::thread::spawn(move || announcer.run(&heard));
 
         let Ok(Event::Connected { peer, .. }) = inbox.recv() else { panic!("nobody called") };
+        Pair { network, head, follower, peer, inbox }
+    }
+
+    #[test]
+    fn every_request_is_answered_though_each_block_is_more_than_may_be_unsent() {
+        let block = || rand::random_iter().take(3 * MAX_UNSENT_BYTES as usize).collect();
+        let Pair { network, follower, peer, inbox, .. } = pair([(); 5].map(|()| block()));
+        for id in 0..9 {
+            let request = Request::GetBlocks { first: 3 + id % 3, count: 1, bytes: 1 };
+            follower.send(peer, request.encode(id, Encoding::Packed));
+        }
+        let mut numbers = Vec::new();
+        while numbers.len() < 9 {
+            let event = inbox.recv_timeout(Duration::from_secs(60)).expect("a request was dropped");
+            if let Event::Message { raw, .. } = event
+                && let Ok(Response::Blocks(blocks)) = Response::decode(&raw)
+            {
+                numbers.push(blocks[0].0.header.number);
+            }
+        }
+        assert_eq!(numbers, [3, 4, 5].repeat(3));
+        network.stop();
+    }
+
+    #[test]
+    fn a_peer_gets_the_blocks_in_the_window_and_no_older_ones_and_no_state() {
+        let Pair { network, head, follower, peer, inbox } =
+            pair([1, 2, 3, 4, 5].map(|byte| vec![byte]));
         let mut messages = inbox.iter().filter_map(|event| match event {
             Event::Message { raw, .. } => Some(raw),
             _ => None,

@@ -6,6 +6,7 @@
 mod announcer;
 mod log;
 mod pace;
+mod past;
 mod process;
 mod producer;
 
@@ -13,6 +14,7 @@ use larkspur_chain::Network;
 
 pub use larkspur_state::{NETWORK_ID, Validators};
 pub use log::{Entry, Log};
+pub(crate) use past::{Recital, make_blocks};
 pub use process::{Args, main};
 
 use crate::scenario::Scenario;

@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long)]
     log: PathBuf,
 
+    /// A log whose roots need not be worked out again. The first state is then the one at its last root.
+    #[arg(long)]
+    known_roots: Option<PathBuf>,
+
     /// A file with the enode URL of each honest peer, one a line.
     #[arg(long)]
     honest: Option<PathBuf>,
@@ -68,7 +72,7 @@ pub fn main(args: Args) -> Result<(), Error> {
     let was_paused = Arc::default();
     signal_hook::flag::register(signal_hook::consts::SIGCONT, Arc::clone(&was_paused))?;
     loop {
-        let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news, &was_paused);
+        let Err(error) = produce(&scenario, &datadir.state(), &args, &news, &was_paused);
         eprintln!("{error}");
         let lost =
             matches!(error, Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)));
@@ -94,14 +98,14 @@ fn renew(dir: &Path, first_state: &Path) -> io::Result<()> {
 fn produce(
     scenario: &Scenario,
     dir: &Path,
-    log: &Path,
+    args: &Args,
     news: &Sender<News>,
     was_paused: &AtomicBool,
 ) -> Result<std::convert::Infallible, Error> {
     let announce = |made| {
         news.send(News::Made(made)).ok();
     };
-    let mut producer = Producer::open(scenario, dir, log)?;
+    let mut producer = Producer::open(scenario, dir, &args.log, args.known_roots.as_deref())?;
     for handover in producer.handovers() {
         news.send(News::Handover(handover)).ok();
     }

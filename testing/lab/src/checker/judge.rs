@@ -84,8 +84,10 @@ impl Judge {
         let interval = scenario.chain.root_interval;
         let fresh = interval * scenario.node.fresh_intervals.unwrap_or(FRESH_INTERVALS);
         let case = |(name, joiner)| Case { name, joiner, ..Case::default() };
+        let mut model = scenario.model();
+        model.reach(model.past_blocks());
         Self {
-            model: scenario.model(),
+            model,
             roots: BTreeMap::new(),
             expect: scenario.expect,
             interval_ms: interval.as_millis() as u64,
@@ -135,7 +137,7 @@ impl Judge {
     /// Makes the model reach block `number`, unless the chain cannot have come so far.
     pub(super) fn reach(&mut self, number: u64, now_ms: u64) -> bool {
         let elapsed_ms = now_ms.saturating_sub(self.began_ms) + HEAD_START_MS;
-        let possible = number <= elapsed_ms / self.interval_ms + 1;
+        let possible = number <= self.model.past_blocks() + elapsed_ms / self.interval_ms + 1;
         if possible {
             self.model.reach(number);
         }

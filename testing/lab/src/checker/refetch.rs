@@ -153,7 +153,9 @@ struct Changed {
 impl Changed {
     fn of(mut model: Model, roots: &[B256]) -> Self {
         let mut keys = BTreeMap::<_, Vec<_>>::new();
-        for number in 1..roots.len() as u64 {
+        // No node is ever at a root from before the state was aged.
+        model.reach(model.genesis().state().ageing_blocks().into());
+        for number in model.number() + 1..roots.len() as u64 {
             for change in model.advance().accounts {
                 let slots = change.slots.keys().iter().map(|slot| (Some(change.key), *slot));
                 for key in slots.chain([(None, change.key)]) {

@@ -115,7 +115,7 @@ impl Checker {
         let Some(node) = self.find(name) else { return };
         let mut judge = self.shared.judge.lock();
         judge.note(node, note, now_ms());
-        if note == Note::Started && judge.model.number() > 0 {
+        if note == Note::Started && judge.model.number() > judge.model.past_blocks() {
             self.restarts[node].send(()).ok();
         }
     }

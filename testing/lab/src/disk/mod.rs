@@ -23,11 +23,13 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use ledger::Ledger;
+pub(crate) use panel::EXIT_VARIABLE;
 use panel::{DATA_VARIABLE, LEDGER_VARIABLE, PANEL_VARIABLE, WORDS, Word};
 pub use power::Loss;
 pub use rot::{Flip, rot};
 
-const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
+/// The library that is preloaded.
+pub(crate) const SHIM: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/shim.so"));
 
 /// What kind of disk a node has.
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,6 +62,7 @@ pub struct Tally {
 pub struct Disk {
     data: PathBuf,
     scratch: PathBuf,
+    pins: PathBuf,
     panel: File,
     ledger: Option<Ledger>,
     losses: Mutex<Vec<Loss>>,
@@ -67,8 +70,8 @@ pub struct Disk {
 
 impl Disk {
     /// Takes over `data`, whose contents count as synced. `scratch` is a folder for the disk's own
-    /// use, outside `data` and on the same file system.
-    pub fn new(data: &Path, scratch: &Path, options: Options) -> io::Result<Self> {
+    /// use, outside `data`. `pins` is another, which must be on the file system of `data`.
+    pub fn new(data: &Path, scratch: &Path, pins: &Path, options: Options) -> io::Result<Self> {
         fs::create_dir_all(data)?;
         fs::create_dir_all(scratch)?;
         let scratch = scratch.canonicalize()?;
@@ -79,6 +82,7 @@ impl Disk {
             panel: File::options().read(true).write(true).open(scratch.join("panel"))?,
             ledger: options.may_lose_power.then(|| Ledger { dir: scratch.join("ledger") }),
             scratch,
+            pins: std::path::absolute(pins)?,
             losses: Mutex::default(),
         };
         disk.set(Word::Rate, options.rate.unwrap_or(0))?;
@@ -118,7 +122,7 @@ impl Disk {
 
     /// Counts all that is in the folder as synced. Call it after changing a dead node's files.
     pub fn settle(&self) -> io::Result<()> {
-        self.ledger.as_ref().map_or(Ok(()), |ledger| power::settle(ledger, &self.data))
+        self.ledger.as_ref().map_or(Ok(()), |ledger| power::settle(ledger, &self.pins, &self.data))
     }
 
     /// What has happened so far.
@@ -145,7 +149,7 @@ impl Disk {
 }
 
 /// Every file and folder under `folder`, in an order that depends on their names alone.
-fn walk(folder: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
+pub(crate) fn walk(folder: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;

@@ -25,11 +25,16 @@ pub struct Loss {
 }
 
 /// Starts a new ledger, in which all that is under `data` is synced.
-pub(super) fn settle(ledger: &Ledger, data: &Path) -> io::Result<()> {
+///
+/// Only its `pins` need be on the node's file system, so keeping the rest takes nothing from a volume's budget.
+pub(super) fn settle(ledger: &Ledger, pins: &Path, data: &Path) -> io::Result<()> {
     if_present(fs::remove_dir_all(&ledger.dir))?;
-    for cache_entry in ["pins", "lengths", "copies", "listings"] {
+    if_present(fs::remove_dir_all(pins))?;
+    for cache_entry in ["lengths", "copies", "listings"] {
         fs::create_dir_all(ledger.dir.join(cache_entry))?;
     }
+    fs::create_dir_all(pins)?;
+    std::os::unix::fs::symlink(pins, ledger.dir.join("pins"))?;
     walk(data)?.iter().try_for_each(|(path, _)| ledger.synced(path))?;
     ledger.synced(data)
 }

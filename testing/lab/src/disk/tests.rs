@@ -17,7 +17,8 @@ impl Machine {
     fn new(rate: Option<u64>) -> Self {
         let home = TempDir::new().unwrap();
         let options = Options { rate, may_lose_power: true };
-        let disk = Disk::new(&home.path().join("data"), &home.path().join("disk"), options);
+        let [data, scratch, pins] = ["data", "disk", "pins"].map(|name| home.path().join(name));
+        let disk = Disk::new(&data, &scratch, &pins, options);
         Self { disk: disk.unwrap(), home }
     }
 

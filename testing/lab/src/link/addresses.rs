@@ -9,6 +9,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +141,16 @@ impl Addresses {
     /// Where the node answers HTTP.
     pub fn http(&self, node: usize) -> SocketAddr {
         SocketAddr::new(self.private_ip(node), self.port(1))
+    }
+
+    /// The ports that doors have.
+    pub fn door_ports(&self) -> RangeInclusive<u16> {
+        self.port(2)..=self.doors.iter().map(SocketAddr::port).fold(self.port(2), u16::max)
+    }
+
+    /// Where the lab's nodes are sent when they dial a program that the lab did not start.
+    pub fn exit(&self) -> SocketAddr {
+        SocketAddr::new([127, ONE_SUBNET_OCTET, self.host(), u8::MAX].into(), self.port(0))
     }
 
     /// The last octet of all the run's private addresses.

@@ -23,7 +23,7 @@ const MAX_BACKLOG: Duration = Duration::from_secs(1);
 const TUNNEL_BUFFER_BYTES: usize = 4 << 20;
 /// How long a router lets replies in after a datagram has gone out, as home routers do. An
 /// outsider's stand-in is kept as long.
-const NAT_MEMORY: Duration = Duration::from_secs(120);
+pub(super) const NAT_MEMORY: Duration = Duration::from_secs(120);
 
 struct Relay {
     routes: Arc<Routes>,
@@ -58,7 +58,7 @@ pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
     Ok(())
 }
 
-fn bind(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
+pub(super) fn bind(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_reuse_port(shared)?;
     socket.set_nonblocking(true)?;
@@ -72,7 +72,7 @@ fn bind_tunnel(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket)
 }
 
-async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
+pub(super) async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     loop {
         // An error here only reports that some earlier datagram found nobody.
@@ -84,7 +84,7 @@ async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
 
 /// Takes as long as the datagram does on the leg. None if it is lost.
 async fn travel(leg: &Leg, bytes: usize) -> Option<()> {
-    if leg.is_cut() || leg.backlog() > MAX_BACKLOG {
+    if leg.is_cut() || leg.backlog() > MAX_BACKLOG || leg.loses_packet() {
         return None;
     }
     wait_until(leg.book(bytes) + leg.delay).await;

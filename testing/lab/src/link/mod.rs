@@ -5,6 +5,8 @@
 //! knows the sender by its address and applies the sender's uplink, the receiver's downlink and the
 //! round trip. Nodes on other machines have doors here too: their traffic goes on through a tunnel.
 //!
+//! The connections of a node with `loss` are not relayed: their `packets` are, over the same links.
+//!
 //! A link never carries more than its rate, is shared evenly among the connections that want more
 //! than they get, and buffers about what a real path would, so that a slow reader slows the sender.
 
@@ -14,9 +16,10 @@ mod datagrams;
 mod flow;
 mod gauge;
 mod pace;
+mod packets;
+mod porter;
 pub mod relay;
 mod route;
-mod shared;
 mod streams;
 mod table;
 #[cfg(test)]
@@ -29,8 +32,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 pub use addresses::{Addresses, Public};
-pub use copy::PlainCopy;
+pub use copy::{Extent, PlainCopy};
 pub use gauge::gauge;
+pub(crate) use porter::Porter;
 use route::Routes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -46,6 +50,8 @@ pub struct Shape {
     pub downlink: Option<u64>,
     /// Its round trip. Between two nodes the longer one holds.
     pub rtt: Duration,
+    /// The share of its packets that is lost, if its connections are real TCP. Between two nodes the larger holds.
+    pub loss: Option<f64>,
     /// The machine that it runs on.
     pub machine: usize,
     /// The site that it is in, by its place in the list of sites.
@@ -125,6 +131,17 @@ impl Links {
         let links = Self::open(layout)?;
         links.runtime.block_on(async { streams::start(&links.routes, 0, 1) })?;
         Ok(links)
+    }
+
+    /// Carries the packets of the nodes that have `loss`. The calling thread must have a network namespace of its
+    /// own, whose routes this changes.
+    pub(crate) fn carry_packets(&self) -> io::Result<()> {
+        packets::start(&self.routes)
+    }
+
+    /// How many of the packets to and from a node its `loss` has taken, and how many it has spared.
+    pub fn lost_and_spared_packets(&self, node: usize) -> [u64; 2] {
+        [Word::LostPackets, Word::SparedPackets].map(|word| self.routes.table.get(node, word))
     }
 
     /// Starts or stops dropping all of a node's traffic. Nobody is told: connections just hang.

@@ -47,6 +47,7 @@ pub(super) struct Leg {
     pub(super) sender: End,
     pub(super) receiver: End,
     pub(super) delay: Duration,
+    pub(super) loss: f64,
 }
 
 impl Leg {
@@ -89,6 +90,19 @@ impl Leg {
                 self.table.word(link.place, word).fetch_add(bytes as u64, Relaxed);
             }
         }
+    }
+
+    /// Draws whether a packet is lost on the way.
+    pub(super) fn loses_packet(&self) -> bool {
+        if self.loss == 0.0 {
+            return false;
+        }
+        let is_lost = rand::random_bool(self.loss);
+        let word = if is_lost { Word::LostPackets } else { Word::SparedPackets };
+        for own in self.sender.own.iter().chain(&self.receiver.own) {
+            self.table.word(own.place, word).fetch_add(1, Relaxed);
+        }
+        is_lost
     }
 
     pub(super) fn is_cut(&self) -> bool {

@@ -26,6 +26,13 @@ pub(super) struct Envelope {
     sent: bool,
 }
 
+impl Envelope {
+    /// That of traffic from a program that the lab did not start.
+    pub(super) fn from_outside(to: usize) -> Self {
+        Self { from: None, to, sent: false }
+    }
+}
+
 /// Where traffic goes next.
 pub(super) enum Next {
     /// To the receiving node, on this machine.
@@ -113,7 +120,9 @@ impl Routes {
         let site = |node: usize| self.shapes[node].site;
         let is_inside = site(to).is_some() && from.and_then(site) == site(to);
         let rtt = from.into_iter().chain([to]).map(|node| self.shapes[node].rtt).max()?;
+        let losses = from.into_iter().chain([to]).filter_map(|node| self.shapes[node].loss);
         let leg = Leg {
+            loss: if is_inside { 0.0 } else { losses.fold(0.0, f64::max) },
             table: self.table.clone(),
             sender: from.map_or(End::default(), |from| self.end(from, is_inside)),
             receiver: self.end(to, is_inside),

@@ -1,7 +1,7 @@
 //! TCP: accepts at the doors and the tunnel, and connects onward.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::flow;
-use super::pace::wait_until;
+use super::pace::{Leg, wait_until};
 use super::route::{Envelope, Next, Routes};
 
 /// Loopback's own 64 KiB segments and megabytes of buffer would hide a slow link from the nodes for
@@ -38,6 +38,11 @@ pub(super) fn start(routes: &Arc<Routes>, index: usize, count: usize) -> io::Res
             listen(socket, routes.addresses.door(node))?,
             Some(node),
         ));
+    }
+    if index == 0 {
+        let socket = near_socket(routes)?;
+        socket.set_reuseport(routes.tunnel().is_some())?;
+        tokio::spawn(serve_exit(routes.clone(), listen(socket, routes.addresses.exit())?));
     }
     if let Some(address) = routes.tunnel() {
         let socket = far_socket()?;
@@ -82,7 +87,7 @@ pub(crate) fn bind_source(socket: &TcpSocket, source: IpAddr) -> io::Result<()> 
     socket.bind(SocketAddr::new(source, 0))
 }
 
-fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
+pub(super) fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(ACCEPT_BACKLOG)
@@ -91,10 +96,7 @@ fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves the door of a node, or the tunnel.
 async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>) {
     loop {
-        let Ok((mut near, source)) = listener.accept().await.inspect_err(report_shortage) else {
-            sleep(ACCEPT_RETRY).await;
-            continue;
-        };
+        let (mut near, source) = next_caller(&listener).await;
         let routes = routes.clone();
         tokio::spawn(async move {
             let opened = timeout(CONNECT_TIMEOUT, async {
@@ -103,9 +105,7 @@ async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>)
                     None => read_envelope(&routes, &mut near).await?,
                 };
                 let (leg, next) = routes.route(envelope)?;
-                // TCP's own handshake takes a round trip.
-                wait_until(Instant::now() + 2 * leg.delay).await;
-                leg.whole().await;
+                shake_hands(&leg).await;
                 let source =
                     envelope.from.map_or(source.ip(), |node| routes.addresses.public_ip(node));
                 let far = connect(&routes, source, envelope.to, next).await;
@@ -116,6 +116,46 @@ async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>)
             }
         });
     }
+}
+
+/// Serves the nodes that dial a program which the lab did not start. The shim has sent them here, and begins each
+/// connection with the address that the node asked for.
+async fn serve_exit(routes: Arc<Routes>, listener: TcpListener) {
+    loop {
+        let (mut near, source) = next_caller(&listener).await;
+        let routes = routes.clone();
+        tokio::spawn(async move {
+            let opened = timeout(CONNECT_TIMEOUT, async {
+                let (port, ip) = (near.read_u16().await.ok()?, near.read_u32().await.ok()?);
+                let outsider = SocketAddr::new(Ipv4Addr::from(ip).into(), port);
+                let node =
+                    routes.addresses.node(source.ip()).filter(|node| *node < routes.nodes())?;
+                let leg = routes.route(Envelope::from_outside(node))?.0.reversed();
+                shake_hands(&leg).await;
+                let socket = near_socket(&routes).ok()?;
+                bind_source(&socket, routes.addresses.public_ip(node)).ok()?;
+                Some((socket.connect(outsider).await.inspect_err(report_shortage).ok()?, leg))
+            });
+            if let Ok(Some((far, leg))) = opened.await {
+                flow::carry(near, far, leg, routes.turn_bytes.unwrap_or_default()).await;
+            }
+        });
+    }
+}
+
+pub(super) async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await.inspect_err(report_shortage) {
+            Ok(caller) => return caller,
+            Err(_) => sleep(ACCEPT_RETRY).await,
+        }
+    }
+}
+
+/// Takes as long as TCP's own handshake: a round trip, on a leg that is not cut.
+async fn shake_hands(leg: &Leg) {
+    wait_until(Instant::now() + 2 * leg.delay).await;
+    leg.whole().await;
 }
 
 /// A connection that the lab loses for lack of a descriptor must not pass for the node's failure.

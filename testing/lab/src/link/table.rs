@@ -13,7 +13,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 
 use super::Layout;
-use super::shared::SharedWords;
+use crate::shared::SharedWords;
 
 /// How often a process looks whether a cut has ended. The lab's faults are no more exact.
 const CUT_POLL: Duration = Duration::from_millis(10);
@@ -28,6 +28,9 @@ pub(super) enum Word {
     BytesOut,
     IsCut,
     IsPartitioned,
+    /// The packets to or from it that `loss` has taken, and those that it has let pass.
+    LostPackets,
+    SparedPackets,
 }
 
 /// A row is a cache line, so that work on one link does not slow another's.

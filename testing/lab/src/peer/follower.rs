@@ -21,18 +21,19 @@ pub(super) struct Follower {
     /// What it becomes, and how long after the first block.
     behaviour: Behaviour,
     turns_after: Duration,
-    /// When block one was made, in milliseconds since 1970, as far as the headers show.
+    /// When the run's first block was made, in milliseconds since 1970, as far as the headers show.
     epoch_ms: Option<u64>,
 }
 
 impl Follower {
     pub(super) fn new(
         chain: Network,
-        model: Model,
+        mut model: Model,
         replica: Replica,
         behaviour: Behaviour,
         turns_after: Duration,
     ) -> Self {
+        model.reach(model.past_blocks());
         Self { chain, model, replica, behaviour, turns_after, epoch_ms: None }
     }
 
@@ -60,7 +61,8 @@ impl Follower {
         let known = self.replica.newest().map_or(0, |newest| newest.number);
         let news = (signed.header.number > known).then(|| self.replica.validators().trust(signed));
         let Some(Ok(header)) = news else { return Ok(false) };
-        let since_first = self.chain.root_interval.as_millis() as u64 * (header.number - 1);
+        let after_first = header.number.saturating_sub(self.model.past_blocks() + 1);
+        let since_first = self.chain.root_interval.as_millis() as u64 * after_first;
         self.epoch_ms.get_or_insert(header.timestamp_ms.saturating_sub(since_first));
         self.replica.hear(&header);
 

@@ -47,6 +47,7 @@ pub struct Args {
 /// Prints the projection.
 pub fn main(args: &Args) -> Result<(), scenario::Error> {
     let scenario = Scenario::load(&args.scenario, 1.0)?;
+    scenario.refuse_real_machines()?;
     let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
     let world = World {
         leaves: scenario.state.leaves() as f64 * f64::from(args.grow),

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use super::following::{Following, MAX_UNREADY_MS, calm_spells, lag};
 use super::{
     Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
-    Site, Spread, bound, load,
+    Return, Site, Spread, bound, load,
 };
 use crate::chain::Entry;
 use crate::checker::{self, Findings, Outage, Refetch, Violation};
@@ -65,6 +65,7 @@ impl Report {
         missing_machines.retain(|machine| parts.iter().all(|part| part.machine != *machine));
         let failures = run.failures(&missing_machines);
         let root_delays = run.root_delays();
+        let plain_copy = run.plain_copy(join_seconds.max);
 
         Ok(Self {
             ok: violations.is_empty() && failures.is_empty(),
@@ -76,7 +77,10 @@ impl Report {
             reads_checked: run.findings().map(|findings| findings.reads_checked).sum(),
             bound_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.bound_ratio)),
             wire_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.wire_ratio)),
-            plain_copy: run.plain_copy(join_seconds.max),
+            plain_copy_seconds: plain_copy.as_ref().map(|copy| copy.flat_seconds),
+            plain_copy,
+            congestion_control: parts[0].congestion_control.clone(),
+            serving_device_reads: run.serving_device_reads(),
             join_seconds,
             serving_cpu_seconds: run.during_joins(|part| &part.serving_cpu),
             serving_bytes_out: run.during_joins(|part| &part.serving_bytes_out),
@@ -89,13 +93,14 @@ impl Report {
             honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
             peak_disk_ratio: run.peak_disk_ratio(),
             relay_cpu_seconds: parts.iter().map(|part| part.relay_cpu_seconds).sum(),
-            roots: run.chain.last().map_or(0, |entry| entry.number),
+            roots: run.chain.last().map_or(0, |entry| entry.number - run.scenario.past_blocks()),
             run_seconds: run.seconds(run.end_ms()),
             machines: identity.machines,
             missing_machines,
             sites: run.sites(),
             joiners,
             faults: run.faults(),
+            returns: run.returns(),
             peers: run.peers(),
             checks: sum_counts(run.findings().map(|findings| &findings.counts)),
             stalled_status_ms: run.findings().filter_map(|f| f.stalled_status_ms).max(),
@@ -198,15 +203,19 @@ impl<'a> Run<'a> {
         let (start, intake) = match &member.role {
             Role::Joiner(group, _) => {
                 let site = member.site.and_then(|site| self.scenario.sites[site].downlink);
-                let least = [group.downlink, group.disk_rate, site].into_iter().flatten().min();
+                let least = [group.intake(), site].into_iter().flatten().min();
                 (moment(record.and_then(|record| record.started_ms)), least)
             }
             _ => (0.0, None),
         };
+        let uplink = match &member.role {
+            Role::Peer(group) => group.serving_rate().map(Rate::bytes_per_second),
+            _ => member.shape().uplink,
+        };
         bound::Node {
             start,
             outages: outages.chain([left]).collect(),
-            uplink: rate(member.shape().uplink),
+            uplink: rate(uplink),
             intake: rate(intake.map(Rate::bytes_per_second)),
         }
     }
@@ -265,6 +274,7 @@ impl<'a> Run<'a> {
                 .collect(),
             reason: record.reason,
             disk: record.disk,
+            limits: record.limits,
         }
     }
 
@@ -512,6 +522,29 @@ impl<'a> Run<'a> {
         times.into_iter()
     }
 
+    fn returns(&self) -> Vec<Return> {
+        let strikes = self.strikes().into_iter().filter(|(_, strike)| strike.was_synced);
+        let returns = strikes.filter_map(|(_, strike)| {
+            let lifted_ms = strike.lifted_ms?;
+            Some(Return {
+                name: strike.node.clone(),
+                fault: strike.action,
+                at: self.seconds(lifted_ms),
+                seconds: strike
+                    .answered_ms
+                    .map(|at_ms| at_ms.saturating_sub(lifted_ms) as f64 / 1e3),
+            })
+        });
+        returns.collect()
+    }
+
+    /// None if no honest peer has a volume, as only that counts reads.
+    fn serving_device_reads(&self) -> Option<u64> {
+        let mut peers = self.topology.iter().filter(|member| member.is_honest_peer());
+        let is_counted = peers.any(|peer| peer.hardware().volume().is_some());
+        is_counted.then(|| self.during_joins(|part| &part.serving_device_reads))
+    }
+
     fn root_interval_seconds(&self) -> f64 {
         self.scenario.chain.root_interval.as_secs_f64()
     }
@@ -566,6 +599,7 @@ impl<'a> Run<'a> {
                 rss_bytes_by_minute: record.rss_bytes_by_minute.clone(),
                 misbehaviours: record.misbehaviours.clone(),
                 disk: record.disk.clone(),
+                limits: record.limits,
             })
         });
         peers.collect()

@@ -22,7 +22,9 @@ use std::{fs, io};
 use alloy_primitives::B256;
 use serde::Serialize;
 
-pub(crate) use part::{Audit, Figures, Identity, InjectedFault, Joined, Part, Record, Sample};
+pub(crate) use part::{
+    Audit, Figures, Identity, InjectedFault, Joined, Limits, Packets, Part, Record, Sample,
+};
 pub(crate) use text::count;
 
 use crate::checker::Violation;
@@ -43,7 +45,10 @@ pub(crate) struct Report {
     bound_ratio: Spread,
     wire_ratio: Spread,
     plain_copy: Option<CopyFigures>,
+    plain_copy_seconds: Option<f64>,
+    congestion_control: Option<String>,
     serving_cpu_seconds: f64,
+    serving_device_reads: Option<u64>,
     serving_bytes_out: u64,
     serving_max_lag_roots: u64,
     serving_timely_share: Option<f64>,
@@ -61,6 +66,7 @@ pub(crate) struct Report {
     sites: Vec<Site>,
     joiners: Vec<Joiner>,
     faults: Vec<Fault>,
+    returns: Vec<Return>,
     peers: Vec<Peer>,
     checks: BTreeMap<String, u64>,
     stalled_status_ms: Option<u64>,
@@ -131,6 +137,8 @@ struct Joiner {
     first_read: Option<String>,
     reason: Option<String>,
     disk: Option<serde_json::Value>,
+    #[serde(flatten)]
+    limits: Limits,
     #[serde(skip)]
     course: Vec<(f64, Sample)>,
 }
@@ -161,6 +169,19 @@ struct Peer {
     rss_bytes_by_minute: Vec<u64>,
     misbehaviours: BTreeMap<String, u64>,
     disk: Option<serde_json::Value>,
+    #[serde(flatten)]
+    limits: Limits,
+}
+
+/// How long a synced node took to answer a read again, once a fault on it was undone.
+#[derive(Debug, Serialize)]
+struct Return {
+    name: String,
+    fault: Action,
+    /// When it was undone.
+    at: f64,
+    /// None if the node never answered.
+    seconds: Option<f64>,
 }
 
 /// Where the report goes.

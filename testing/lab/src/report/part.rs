@@ -12,6 +12,7 @@ use super::following::{Standing, Stretch};
 use crate::chain::Entry;
 use crate::checker::Findings;
 use crate::link::PlainCopy;
+use crate::machine::{memory, volume};
 use crate::runner::schedule::Schedule;
 use crate::scenario::{Action, Expect, Scenario};
 
@@ -63,6 +64,10 @@ pub(crate) struct Part {
     pub(crate) serving_cpu: Vec<(u64, f64)>,
     /// The bytes that they have sent so far, over time.
     pub(crate) serving_bytes_out: Vec<(u64, u64)>,
+    /// The reads that their volumes have done so far, over time.
+    pub(crate) serving_device_reads: Vec<(u64, u64)>,
+    /// What connections with `loss` used, unless a node chose its own.
+    pub(crate) congestion_control: Option<String>,
     /// The bytes that have entered and left each site, if it is on this machine.
     pub(crate) site_bytes: Vec<[u64; 2]>,
     pub(crate) relay_cpu_seconds: f64,
@@ -98,6 +103,8 @@ impl Part {
             strikes: Vec::new(),
             serving_cpu: Vec::new(),
             serving_bytes_out: Vec::new(),
+            serving_device_reads: Vec::new(),
+            congestion_control: None,
             relay_cpu_seconds: 0.0,
             largest_folder: Vec::new(),
             last_seen_at: BTreeMap::new(),
@@ -172,6 +179,22 @@ pub(crate) struct Record {
     pub(crate) misbehaviours: BTreeMap<String, u64>,
     /// What its disk did, if it had one of the lab's.
     pub(crate) disk: Option<serde_json::Value>,
+    pub(crate) limits: Limits,
+}
+
+/// How a real machine's limits bore on its node over the whole run. Each is none if the node has no such limit.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Limits {
+    pub(crate) volume: Option<volume::Usage>,
+    pub(crate) memory: Option<memory::Usage>,
+    pub(crate) packets: Option<Packets>,
+}
+
+/// What `loss` did to the packets to and from a node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Packets {
+    pub(crate) lost: u64,
+    pub(crate) spared: u64,
 }
 
 impl Record {
@@ -193,6 +216,10 @@ pub(crate) struct Figures {
     pub(crate) peak_rss_bytes: u64,
     /// What it sent to the disk, by the kernel.
     pub(crate) disk_written_bytes: u64,
+    /// The reads of its volume, if it has one.
+    pub(crate) device_reads: Option<u64>,
+    /// Their bytes.
+    pub(crate) device_read_bytes: Option<u64>,
     /// What it verified, by its own word, as are the rest.
     pub(crate) verified_bytes: u64,
     /// How many roots its stored ranges were verified against.
@@ -216,6 +243,8 @@ impl Figures {
             pivots: self.pivots + life.pivots,
             heal_bytes: self.heal_bytes + life.heal_bytes,
             heal_seconds: self.heal_seconds + life.heal_seconds,
+            // A volume counts over all lives.
+            ..life
         }
     }
 }
@@ -260,6 +289,10 @@ pub(crate) struct InjectedFault {
     /// None while it waits its turn.
     pub(crate) struck_ms: Option<u64>,
     pub(crate) lifted_ms: Option<u64>,
+    /// Whether it has been undone on an honest node that had been synced before it.
+    pub(crate) was_synced: bool,
+    /// When that node first answered a read after that.
+    pub(crate) answered_ms: Option<u64>,
     /// What it destroyed.
     pub(crate) effect: Option<String>,
 }
@@ -273,6 +306,8 @@ impl InjectedFault {
             side: Vec::new(),
             struck_ms: None,
             lifted_ms: None,
+            was_synced: false,
+            answered_ms: None,
             effect: None,
         }
     }

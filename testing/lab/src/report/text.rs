@@ -7,10 +7,11 @@ use indicatif::HumanCount;
 use larkspur::units::size;
 
 use super::merge::sum_counts;
-use super::{Fault, Joiner, Report};
+use super::{Fault, Joiner, Report, Return};
 
 /// Lists in the text stop here. The JSON and the page have them whole.
 const MAX_LINES: usize = 12;
+const SLOWEST_RETURNS: usize = 3;
 
 /// The headings of [`Joiner::cells`].
 pub(super) const HEADINGS: [&str; 14] = [
@@ -118,6 +119,32 @@ impl Report {
         joiners
     }
 
+    /// The slowest returns, and what the real machines did.
+    fn write_machines(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut returns: Vec<_> = self.returns.iter().collect();
+        let seconds = |it: &Return| it.seconds.unwrap_or(f64::INFINITY);
+        returns.sort_by(|a, b| seconds(b).total_cmp(&seconds(a)));
+        for Return { name, fault, seconds, .. } in returns.into_iter().take(SLOWEST_RETURNS) {
+            match seconds {
+                Some(seconds) => writeln!(f, "  {name} answered {seconds:.1} s after its {fault}")?,
+                None => writeln!(f, "  {name} never answered after its {fault}")?,
+            }
+        }
+        let joiners = self.joiners.iter().map(|it| (&it.name, it.limits));
+        let nodes = joiners.chain(self.peers.iter().map(|it| (&it.name, it.limits)));
+        let volumes = nodes.filter_map(|(name, limits)| Some((name, limits.volume?)));
+        for (name, volume) in volumes.take(MAX_LINES) {
+            let (reads, writes) = (count(volume.reads, "read"), count(volume.writes, "write"));
+            let [read, written] = [volume.read_bytes, volume.written_bytes].map(size);
+            let late = HumanCount(volume.late_ios);
+            writeln!(f, "Volume of {name}: {reads} of {read}, {writes} of {written}, {late} late")?;
+        }
+        match &self.congestion_control {
+            Some(name) => writeln!(f, "Connections with loss: {name}, unless a node chose its own"),
+            None => Ok(()),
+        }
+    }
+
     fn write_joiners(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let slowest = self.slowest().into_iter().take(MAX_LINES).map(Joiner::cells);
         let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(slowest).collect();
@@ -166,6 +193,7 @@ impl fmt::Display for Report {
         for fault in &self.faults {
             writeln!(f, "Fault {} on {}: {}", fault.action, fault.target, fault.outcome())?;
         }
+        self.write_machines(f)?;
         for (behaviour, misbehaviours) in self.misbehaviours() {
             writeln!(f, "Peers {behaviour}: {misbehaviours}")?;
         }

@@ -44,10 +44,25 @@ pub(super) fn audit(local_run: &mut LocalRun) -> Result<()> {
             false
         });
     }
+    verify_backups(local_run)
+}
+
+fn verify_backups(local_run: &mut LocalRun) -> Result<()> {
+    let LocalRun { nodes, env, signal, part, .. } = local_run;
+    for node in nodes {
+        for (strike, dir) in std::mem::take(&mut node.unverified_backups) {
+            let log = env.launcher.log(&node.member, "backup");
+            folder::remove(&log).at("remove", &log)?;
+            let process = Process::spawn(env.launcher.verify(&node.member, &dir), Some(&log));
+            let status = process.trying("start an audit")?.wait(signal)?;
+            part.strikes[strike].effect = Some(node.note_backup(outcome(status, &log)).into());
+        }
+    }
     Ok(())
 }
 
 fn stop(local_run: &mut LocalRun) -> Result<()> {
+    local_run.nodes.iter().for_each(Node::lift_limits);
     let joiners = local_run.nodes.iter_mut().filter(|node| node.member.is_joiner());
     let mut stopping: Vec<_> = joiners.filter_map(|node| node.retire(&local_run.env)).collect();
     stopping.iter_mut().for_each(|process| process.signal(Signal::TERM));

@@ -1,8 +1,12 @@
 //! The `backup` fault: `larkspur backup` of a running node, and then `larkspur verify` of that.
+//!
+//! On a volume the backup runs on the node's machine, with its budget. Verifying it there would be a load that the
+//! scenario does not have, so that is put off until the run is over.
 
 use std::io;
 use std::path::PathBuf;
 
+use super::child::Scheduling;
 use super::launch::Launcher;
 use super::node::last_lines;
 use super::process::Process;
@@ -13,6 +17,8 @@ use crate::report::Audit;
 /// A backup that is being made or verified.
 pub(super) struct Backup {
     process: Process,
+    /// The number of its strike.
+    number: usize,
     dir: PathBuf,
     log: PathBuf,
     is_made: bool,
@@ -25,6 +31,8 @@ pub(super) enum Outcome {
     /// Nothing is promised of it.
     Unchecked,
     Checked(Audit),
+    /// It waits in this folder to be verified, for the strike with this number.
+    PutOff(usize, PathBuf),
 }
 
 impl Backup {
@@ -34,13 +42,14 @@ impl Backup {
         member: &Member,
         number: usize,
         must_verify: bool,
+        scheduling: Scheduling,
     ) -> io::Result<Self> {
-        let dir = launcher.folder.own("backups").join(&member.name).join(number.to_string());
+        let dir = launcher.home(member).join("backups").join(number.to_string());
         let log = launcher.log(member, "backup");
         folder::remove(&dir)?;
         folder::remove(&log)?;
-        let process = Process::spawn(launcher.backup(member, &dir), Some(&log))?;
-        Ok(Self { process, dir, log, is_made: false, must_verify })
+        let process = Process::spawn_as(launcher.backup(member, &dir), Some(&log), scheduling)?;
+        Ok(Self { process, number, dir, log, is_made: false, must_verify })
     }
 
     /// Notes that another fault strikes its node.
@@ -68,6 +77,11 @@ impl Backup {
         if !status.success() {
             let why = format!("{status}: {}", last_lines(&self.log));
             return Ok(Some(Outcome::Checked(Audit::Failed(why))));
+        }
+        if member.hardware().volume().is_some() {
+            let kept = launcher.home(member).join(format!("backup-{}", self.number));
+            std::fs::rename(&self.dir, &kept)?;
+            return Ok(Some(Outcome::PutOff(self.number, kept)));
         }
         folder::remove(&self.log)?;
         self.process = Process::spawn(launcher.verify(member, &self.dir), Some(&self.log))?;

@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::ffi::OsString;
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use rustix::process::{Signal, nice, set_parent_process_death_signal};
@@ -16,12 +17,14 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 const YIELDING_NICENESS: i32 = 10;
 
 /// Where and how a child runs.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Scheduling {
     /// Its cores, if not the lab's.
     pub(super) cores: Option<CpuSet>,
     /// Whether it has a lower priority than the lab.
     pub(super) yields: bool,
+    /// The folder of its control group, if not the lab's.
+    pub(super) group: Option<PathBuf>,
 }
 
 /// Runs a program that ends when the lab does.
@@ -35,13 +38,16 @@ pub struct Args {
     /// Run at a lower priority.
     #[arg(long)]
     yields: bool,
+    /// The folder of a control group to run in.
+    #[arg(long)]
+    group: Option<PathBuf>,
     /// The program and its arguments.
     #[arg(last = true, required = true)]
     command: Vec<OsString>,
 }
 
 /// The command that runs `command` as a child.
-pub(super) fn wrap(command: &Command, Scheduling { cores, yields }: Scheduling) -> Command {
+pub(super) fn wrap(command: &Command, Scheduling { cores, yields, group }: Scheduling) -> Command {
     // By this name the lab's program is found even once a new build has replaced its file.
     let mut wrapped = Command::new("/proc/self/exe");
     wrapped.arg("child").arg(std::process::id().to_string());
@@ -50,6 +56,9 @@ pub(super) fn wrap(command: &Command, Scheduling { cores, yields }: Scheduling) 
     }
     if yields {
         wrapped.arg("--yields");
+    }
+    if let Some(group) = group {
+        wrapped.arg("--group").arg(group);
     }
     wrapped.arg("--").arg(command.get_program()).args(command.get_args());
     wrapped.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
@@ -67,6 +76,9 @@ pub fn main(args: &Args) -> io::Result<Infallible> {
     }
     if args.yields {
         nice(YIELDING_NICENESS)?;
+    }
+    if let Some(group) = &args.group {
+        std::fs::write(group.join("cgroup.procs"), "0")?;
     }
     Err(Command::new(&args.command[0]).args(&args.command[1..]).exec())
 }

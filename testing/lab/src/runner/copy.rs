@@ -1,6 +1,8 @@
 //! Who takes the plain copy from whom.
 //!
-//! It goes to the first joiner's machine. Through the lab's links, one connection from the first
+//! On one machine it goes over the first joiner's link, with a stream over the link of each honest peer.
+//!
+//! On many it goes to the first joiner's machine. Through the lab's links, one connection from the first
 //! machine fills the joiner's downlink. On a real path with delay and loss it would not, so a direct
 //! run copies from as many honest peers' machines at once as the joiner may have peers.
 
@@ -10,6 +12,49 @@ use std::time::Duration;
 use super::local_run::LocalRun;
 use super::topology::Role;
 use super::{Context, Result};
+use crate::link::Extent;
+
+/// How long the machines of a run copy, unless they are told.
+const FLEET_COPY: Duration = Duration::from_secs(10);
+
+/// What `--plain-copy` asks for.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum PlainCopy {
+    Unasked,
+    /// As many bytes as the flat state has.
+    Whole,
+    For(Duration),
+}
+
+impl PlainCopy {
+    /// Machines cannot wait for each other, so their copy always has a fixed length.
+    pub(super) fn length_on_many_machines(self) -> Duration {
+        match self {
+            Self::For(length) => length,
+            Self::Unasked | Self::Whole => FLEET_COPY,
+        }
+    }
+}
+
+/// Measures the copy of a run on one machine, before its peers start.
+pub(super) fn take_from_peers(local_run: &mut LocalRun, asked: PlainCopy) -> Result<()> {
+    let extent = match asked {
+        PlainCopy::Unasked | PlainCopy::For(Duration::ZERO) => return Ok(()),
+        PlainCopy::Whole => Extent::Bytes(local_run.flat_bytes),
+        PlainCopy::For(length) => Extent::Time(length),
+    };
+    let Some(Ends { mut sources, sink, .. }) = ends(local_run) else { return Ok(()) };
+    let honest = local_run.topology.iter().filter(|member| member.is_honest_peer());
+    if honest.clone().next().is_some() {
+        sources = honest.map(|member| member.place).collect();
+    }
+    local_run.view.say("Timing a plain copy");
+    let go_on = || local_run.signal.tick().is_ok();
+    let copy = local_run.env.links.copy_from_each(&sources, sink, extent, go_on);
+    local_run.signal.tick()?;
+    local_run.part.plain_copy = Some(copy.trying("take a plain copy")?);
+    Ok(())
+}
 
 /// The two ends, by their places, which come after the topology's.
 struct Ends {

@@ -1,4 +1,4 @@
-//! Gives each joiner the cores that its scenario allows, and keeps all else off them if there is
+//! Gives each node the cores that its scenario allows, and keeps all else off them if there is
 //! room.
 
 use std::collections::HashMap;
@@ -11,7 +11,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 /// Who runs where.
 pub(super) struct Cores {
     all: CpuSet,
-    joiners: HashMap<usize, CpuSet>,
+    dealt: HashMap<usize, CpuSet>,
     /// While these are bound, other labs on this machine prefer other cores.
     _claims: Vec<UnixDatagram>,
 }
@@ -29,20 +29,20 @@ impl Cores {
         order.sort_by_key(|core| !claims.iter().any(|(claimed, _)| claimed == core));
 
         let mut turn = order.iter().cycle();
-        let joiners = wants
+        let dealt = wants
             .iter()
             .map(|(node, count)| (*node, set_of(turn.by_ref().take(order.len().min(*count)))));
-        let joiners = joiners.collect();
-        // With fewer cores than the joiners have, the peers would be what limits the join.
+        let dealt = dealt.collect();
+        // With fewer cores than those nodes have, the others would be what limits the join.
         if order.len() >= 2 * wanted {
             sched_setaffinity(None, &set_of(&order[wanted..]))?;
         }
-        Ok(Self { all, joiners, _claims: claims.into_iter().map(|(_, claim)| claim).collect() })
+        Ok(Self { all, dealt, _claims: claims.into_iter().map(|(_, claim)| claim).collect() })
     }
 
-    /// The cores of a joiner.
-    pub(super) fn of_joiner(&self, node: usize) -> CpuSet {
-        self.joiners.get(&node).copied().unwrap_or(self.all)
+    /// The cores of a node, if not the lab's. A joiner that has not been dealt any has all.
+    pub(super) fn of(&self, node: usize, is_joiner: bool) -> Option<CpuSet> {
+        self.dealt.get(&node).copied().or(is_joiner.then_some(self.all))
     }
 }
 

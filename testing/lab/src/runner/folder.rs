@@ -21,6 +21,13 @@ const SWEEP: &str = r#"
     rmdir -- "$0"
 "#;
 
+/// The same for the control group `$0`, which can be removed only once its last process has died.
+const SWEEP_GROUP: &str = r#"
+    trap '' HUP INT TERM
+    read -r _
+    for _ in $(seq 600); do rmdir -- "$0" || [ ! -d "$0" ] && break; sleep 0.1; done
+"#;
+
 /// The cleanup of a lab that was just killed needs a moment to finish.
 const LOCK_TRIES: u32 = 30;
 const LOCK_RETRY: Duration = Duration::from_millis(100);
@@ -33,9 +40,18 @@ impl Cleanup {
     /// that it never removes the files of the next lab to take the lock.
     pub(super) fn hire(paths: &[PathBuf], parent: Option<&Path>, lock: &File) -> Result<Self> {
         let lock = lock.try_clone().trying("share a lock")?;
+        Self::start(SWEEP, parent.unwrap_or("".as_ref()), paths, lock.into())
+    }
+
+    /// Will remove the control group with this folder.
+    pub(super) fn of_control_group(folder: &Path) -> Result<Self> {
+        Self::start(SWEEP_GROUP, folder, &[], Stdio::null())
+    }
+
+    fn start(script: &str, first: &Path, others: &[PathBuf], output: Stdio) -> Result<Self> {
         let mut command = Command::new("/bin/sh");
-        command.args(["-c", SWEEP]).arg(parent.unwrap_or("".as_ref())).args(paths);
-        command.stdin(Stdio::piped()).stdout(lock).stderr(Stdio::null());
+        command.args(["-c", script]).arg(first).args(others);
+        command.stdin(Stdio::piped()).stdout(output).stderr(Stdio::null());
         command.process_group(0).spawn().map(Self).trying("start /bin/sh")
     }
 }

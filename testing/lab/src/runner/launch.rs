@@ -11,13 +11,14 @@ use larkspur_adversary::gang::Strategy;
 use larkspur_chain::Network;
 use larkspur_net::Contact;
 
-use super::Result;
-use super::folder::{Folder, publish};
+use super::folder::{self, Folder, publish};
 use super::program::{Program, Programs};
 use super::topology::{Member, Role};
+use super::{Context, Result};
+use crate::disk::{EXIT_VARIABLE, SHIM};
 use crate::link::Addresses;
 use crate::peer::Identity;
-use crate::scenario::{Behaviour, Peers, Scenario};
+use crate::scenario::{Behaviour, Chain, Peers, Scenario};
 
 /// The ending of a request log's name.
 pub(super) const REQUEST_LOG: &str = "requests";
@@ -34,21 +35,30 @@ pub(super) struct Launcher {
     pub(super) addresses: Addresses,
     pub(super) scenario: Scenario,
     pub(super) folder: Folder,
-    /// The store that holds the first state.
-    pub(super) first_state: PathBuf,
-    /// The same state as each other build wrote it, by what the scenario calls that.
-    pub(super) first_states: BTreeMap<PathBuf, PathBuf>,
+    /// The store that each member of this machine begins with, by its place, if it begins with one.
+    pub(super) first_states: BTreeMap<usize, PathBuf>,
+    /// The log of the roots that were worked out before the run.
+    pub(super) known_roots: Option<PathBuf>,
     pub(super) log_requests: bool,
 }
 
 impl Launcher {
     pub(super) fn datadir(&self, member: &Member) -> PathBuf {
-        self.folder.own("nodes").join(&member.name)
+        match member.hardware().volume() {
+            Some(_) => self.home(member).join("data"),
+            None => self.folder.own("nodes").join(&member.name),
+        }
     }
 
-    /// The store that the member begins with, if it begins with one.
-    pub(super) fn first_state_of(&self, member: &Member) -> &Path {
-        member.program().map_or(&self.first_state, |name| &self.first_states[name])
+    /// A folder of the member's own, on the file system of its data folder. If it has a volume, that is mounted here.
+    pub(super) fn home(&self, member: &Member) -> PathBuf {
+        self.folder.own("homes").join(&member.name)
+    }
+
+    /// The data folder as other programs find it, which do not share the lab's mounts.
+    pub(super) fn public_datadir(&self, member: &Member) -> String {
+        let root = member.hardware().volume().map(|_| format!("/proc/{}/root", std::process::id()));
+        format!("{}{}", root.unwrap_or_default(), self.datadir(member).display())
     }
 
     pub(super) fn program(&self, member: &Member) -> &Program {
@@ -119,6 +129,9 @@ impl Launcher {
             let lines = topology.iter().filter(|member| who(member)).map(|m| line(self, m) + "\n");
             publish(&self.folder.own(name), &lines.collect::<String>())
         };
+        // The nodes of a run that is being resumed may still have the old file mapped.
+        let shim = self.folder.own("shim.so");
+        folder::remove(&shim).and_then(|()| std::fs::write(&shim, SHIM)).at("write", &shim)?;
         write("honest", Member::is_honest_peer, Self::enode)?;
         write("sources", |it| it.is_honest_peer() && it.is_reachable(), Self::enode)?;
         write("bad", |it| it.is_bad_peer() && it.has_process() && it.is_reachable(), Self::enode)?;
@@ -145,7 +158,7 @@ impl Launcher {
         let is_on_its_own = self.addresses.is_direct() && member.is_larkspur();
         let advertise = (!is_on_its_own).then(|| self.addresses.door(member.place).to_string());
         let line = match &member.role {
-            Role::Chain => self.chain(),
+            Role::Chain => self.chain(member),
             Role::Peer(group) if member.is_bad_peer() => self.bad_peer(member, group),
             Role::BadJoiner(group, _) => self
                 .bad_node(member, group.behaviour)
@@ -168,13 +181,20 @@ impl Launcher {
             .flag("--datadir", self.datadir(member))
             .flag("--listen", self.addresses.listen(member.place).to_string())
             .maybe("--advertise", advertise);
-        match &member.role {
+        let mut command = match &member.role {
             Role::Peer(group) if member.is_honest_peer() => {
                 line.run(self.program(member), &group.args)
             }
             Role::Joiner(group, _) => line.run(self.program(member), &group.args),
             _ => line.command(&self.lab),
+        };
+        if !self.addresses.is_direct() {
+            let (exit, (first, last)) =
+                (self.addresses.exit(), self.addresses.door_ports().into_inner());
+            command.env("LD_PRELOAD", self.folder.own("shim.so"));
+            command.env(EXIT_VARIABLE, format!("{exit} {first} {last}"));
         }
+        command
     }
 
     /// The command that audits a data folder that `member` wrote.
@@ -195,7 +215,8 @@ impl Launcher {
             Role::Peer(group) => self.scenario.retained_roots(group),
             _ => u32::MAX,
         };
-        let retained_blocks = retained_blocks.min(self.scenario.chain.retained_roots);
+        let Chain { retained_roots, missed_blocks, .. } = self.scenario.chain;
+        let retained_blocks = retained_blocks.min(retained_roots).saturating_add(missed_blocks);
         Line::new("run")
             .maybe(
                 "--retained-blocks",
@@ -221,7 +242,7 @@ impl Launcher {
         Line::new("peer")
             .flag("--scenario", self.folder.scenario())
             .flag("--behaviour", behaviour.to_string())
-            .flag("--first-state", &self.first_state)
+            .flag("--first-state", &self.first_states[&member.place])
             .flag("--allies", self.folder.own("allies"))
             .flag("--honest", self.folder.own("honest"))
             .flag("--sources", self.folder.own("sources"))
@@ -231,11 +252,12 @@ impl Launcher {
             .maybe("--request-log", self.request_log(member))
     }
 
-    fn chain(&self) -> Line {
+    fn chain(&self, member: &Member) -> Line {
         Line::new("chain")
             .flag("--scenario", self.folder.scenario())
             .flag("--log", self.chain_log())
-            .flag("--first-state", &self.first_state)
+            .maybe("--known-roots", self.known_roots.as_ref())
+            .flag("--first-state", &self.first_states[&member.place])
             .flag("--honest", self.folder.own("sources"))
             .flag("--bad", self.folder.own("bad"))
             .flag("--joiners", self.folder.own("joiners"))

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,6 +20,7 @@ use super::cores::Cores;
 use super::first_state::CacheEntry;
 use super::folder::{Folder, publish, publish_durably};
 use super::launch::{self, Launcher};
+use super::machines;
 use super::node::{Node, NodeEnv};
 use super::process::Process;
 use super::program::Programs;
@@ -27,11 +28,11 @@ use super::relays::Relays;
 use super::topology::{Member, Role, topology};
 use super::view::View;
 use super::{Context, Error, Fleet, Result, Setting, now_ms};
-use crate::chain;
 use crate::checker::{Checker, Target};
-use crate::link::{Addresses, Layout, Links, Machines, Shape, SiteLink};
+use crate::link::{Addresses, Layout, Links, Machines, Porter, Shape, SiteLink};
 use crate::report::{Identity, Part};
 use crate::scenario::{Addressing, Rate, Scenario, Site};
+use crate::{chain, machine};
 
 /// How often the lab looks at its nodes and faults. This is the error of a fault's time.
 const TICK: Duration = Duration::from_millis(10);
@@ -55,6 +56,7 @@ pub(super) struct LocalRun {
     /// Exact on a machine that has the first state, and else estimated.
     pub(super) flat_bytes: u64,
     pub(super) signal: Interrupt,
+    _porter: Option<Porter>,
     pub(super) env: NodeEnv,
 }
 
@@ -95,8 +97,13 @@ impl LocalRun {
         let tunnels = fleet.map(Fleet::tunnels).transpose()?.unwrap_or_default();
         let machines = Machines { tunnels, here: fleet.map_or(0, |fleet| fleet.index) };
         let mut topology = topology(&scenario, run.machines, run.joiner_machines);
+        machine::check(&scenario)?;
         let lab = std::env::current_exe().trying("find the lab's own program")?;
         let programs = Programs::find(setting, &lab, &scenario)?;
+        let lossy = scenario.hardware().find(|(_, hardware, _)| hardware.loss.is_some());
+        if let Some((table, ..)) = lossy.as_ref().filter(|_| run.machines > 1) {
+            return Err(Error::Input(format!("{table}.loss: is only for a run on one machine")));
+        }
         let signal = Interrupt::install()?;
 
         let folder = Folder::take(setting, fleet.is_some())?;
@@ -107,11 +114,20 @@ impl LocalRun {
         if saved.is_none() {
             folder.begin(&scenario.to_toml())?;
         }
+        let is_resumed = saved.is_some();
         let mut part = saved.unwrap_or_else(|| Part::new(run, machines.here));
         let everyone = topology.clone();
         topology.retain(|member| joiners == Joiners::Started || !member.is_joiner());
         let local: Vec<_> =
             topology.iter().filter(|member| member.machine == part.machine).collect();
+
+        if let Some(member) = local.iter().find(|it| is_resumed && it.hardware().volume().is_some())
+        {
+            let name = &member.name;
+            return Err(Error::NotUp(format!(
+                "cannot resume: the volume of {name} ended with the lab"
+            )));
+        }
 
         let cache = setting.cache.clone().unwrap_or_else(|| folder.own("first-state"));
         let cache_entry =
@@ -119,35 +135,37 @@ impl LocalRun {
         if local.iter().any(|member| member.has_first_state()) {
             part.first_state = Some(generate(&cache_entry, &cache, &lab, &folder, &signal)?);
         }
-        let mut first_states = BTreeMap::new();
-        let holders = local.iter().filter(|member| member.has_first_state());
-        for name in holders.filter_map(|member| member.program()).collect::<BTreeSet<_>>() {
-            let store = cache_entry.store_of(programs.get(Some(name)), &programs.own, &signal)?;
-            first_states.insert(name.into(), store);
-        }
+        let first_states = first_states(&local, &cache_entry, &programs, &scenario, &signal)?;
         let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
         let flat_bytes =
             part.first_state.as_ref().map_or_else(estimate, |first_state| first_state.flat_bytes);
 
         let cores = Cores::deal(&core_wants(&local)).trying("choose cores")?;
-        let (addresses, links) = open_links(&part.run, &everyone, &machines)?;
+        let porter = lossy.map(|_| enter_own_network(&mut part)).transpose()?;
+        let (addresses, links) = open_links(&part.run, &everyone, &machines, porter.as_ref())?;
         let aimed_at_joiners = |group: &str| scenario.joiners.iter().any(|j| j.name == group);
         let log_requests = setting.log_requests
             || joiners == Joiners::Started
                 && scenario.faults.iter().any(|f| aimed_at_joiners(&f.target));
-        let first_state = cache_entry.store();
+        let known_roots = cache_entry.ahead().map(|ahead| ahead.join("log"));
         let launcher = Launcher {
             lab,
             programs,
             addresses,
             scenario,
             folder,
-            first_state,
             first_states,
+            known_roots,
             log_requests,
         };
         launcher.write_lists(&topology)?;
+        let has_chain = local.iter().any(|member| matches!(member.role, Role::Chain));
+        if let Some(log) = cache_entry.past_log().filter(|_| has_chain && !is_resumed) {
+            std::fs::copy(&log, launcher.chain_log()).at("copy", &log)?;
+        }
         let relays = Relays::start(&links, &launcher, &signal)?;
+        let mut real_machines =
+            machines::build(&local, &cache_entry, flat_bytes, &launcher, &signal)?;
         let checker = Arc::new(start_checker(&launcher, &local)?);
         let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
         let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
@@ -157,16 +175,32 @@ impl LocalRun {
         let env = NodeEnv { joiners, honest_peers, honest_names, links, cores, checker, launcher };
 
         let node = |member: &&Member| match part.nodes.iter().find(|n| n.name == member.name) {
-            Some(record) => Node::resume(member, record.clone(), &env),
-            None => Node::new(member, &env),
+            Some(record) => Node::resume(member, record.clone(), None, &env),
+            None => Node::new(member, real_machines.remove(&member.place), &env),
         };
         let nodes = local.iter().map(node).collect::<Result<_>>()?;
         part.findings.push(env.checker.findings());
-        Ok(Self { nodes, relays, topology, part, view: View::new(), flat_bytes, signal, env })
+        Ok(Self {
+            nodes,
+            relays,
+            topology,
+            part,
+            view: View::new(),
+            flat_bytes,
+            signal,
+            _porter: porter,
+            env,
+        })
     }
 
     pub(super) fn scenario(&self) -> &Scenario {
         &self.part.run.scenario
+    }
+
+    /// Fails if a relay or a volume's device has ended.
+    pub(super) fn check_hardware(&mut self) -> Result<()> {
+        self.relays.check()?;
+        self.nodes.iter_mut().filter_map(|node| node.machine.as_mut()).try_for_each(|it| it.check())
     }
 
     /// Writes `nodes.json`. A node that is not running has no pid.
@@ -182,7 +216,7 @@ impl LocalRun {
                 "pid": pids.get(&member.played_by),
                 "enode": launcher.enode(member),
                 "rpc": member.is_larkspur().then(|| format!("http://{http}")),
-                "datadir": launcher.datadir(member).to_string_lossy(),
+                "datadir": launcher.public_datadir(member),
             })
         });
         let nodes = serde_json::Value::Array(nodes.collect());
@@ -207,6 +241,7 @@ impl LocalRun {
 
     /// Kills every node that is running. Hundreds die faster together than one after another.
     pub(super) fn halt(&mut self) {
+        self.nodes.iter().for_each(Node::lift_limits);
         let running = self.nodes.iter_mut().filter(|node| node.running.is_some());
         let mut dying: Vec<_> = running.filter_map(|node| node.retire(&self.env)).collect();
         dying.iter_mut().for_each(|process| process.signal(Signal::KILL));
@@ -245,7 +280,8 @@ impl Drop for LocalRun {
 /// joiner's.
 fn shapes(topology: &[Member]) -> Vec<Shape> {
     let sink = topology.iter().find(|member| member.is_joiner()).map(Member::shape);
-    topology.iter().map(Member::shape).chain([Shape::default(), sink.unwrap_or_default()]).collect()
+    let sink = Shape { is_behind_nat: false, ..sink.unwrap_or_default() };
+    topology.iter().map(Member::shape).chain([Shape::default(), sink]).collect()
 }
 
 fn site_link(site: &Site) -> SiteLink {
@@ -254,11 +290,41 @@ fn site_link(site: &Site) -> SiteLink {
 }
 
 fn core_wants(local: &[&Member]) -> Vec<(usize, usize)> {
-    let wants = local.iter().filter_map(|member| match &member.role {
-        Role::Joiner(group, _) => Some((member.place, group.cores? as usize)),
-        _ => None,
-    });
-    wants.collect()
+    local.iter().filter_map(|it| Some((it.place, it.hardware().cores? as usize))).collect()
+}
+
+/// The store that each member begins with, by its place.
+fn first_states(
+    local: &[&Member],
+    cache_entry: &CacheEntry,
+    programs: &Programs,
+    scenario: &Scenario,
+    signal: &Interrupt,
+) -> Result<BTreeMap<usize, PathBuf>> {
+    let mut first_states = BTreeMap::new();
+    let holders = local.iter().filter(|member| member.has_first_state());
+    for name in holders.clone().map(|member| member.program()).collect::<BTreeSet<_>>() {
+        let members = holders.clone().filter(|member| member.program() == name);
+        let numbers = members.clone().filter_map(|member| member.first_block(scenario)).collect();
+        for (number, store) in cache_entry.stores_at(name, &numbers, programs, signal)? {
+            let at_it = members.clone().filter(|it| it.first_block(scenario) == Some(number));
+            first_states.extend(at_it.map(|member| (member.place, store.clone())));
+        }
+    }
+    let chain = local.iter().find(|member| matches!(member.role, Role::Chain));
+    if let Some((chain, ahead)) = chain.zip(cache_entry.ahead()) {
+        first_states.insert(chain.place, ahead.join("state"));
+    }
+    Ok(first_states)
+}
+
+/// Moves the lab, and all that it starts from now on, to a network whose routes it may change.
+fn enter_own_network(part: &mut Part) -> Result<Porter> {
+    let porter = Porter::new().trying("start a thread")?;
+    machine::enter_own_network(part.run.scenario.congestion_control.as_deref())
+        .trying("make a network namespace")?;
+    part.congestion_control = machine::congestion_control().ok();
+    Ok(porter)
 }
 
 /// Has the state generated if need be: by a process, whose memory is all free again afterwards.
@@ -269,16 +335,13 @@ fn generate(
     folder: &Folder,
     signal: &Interrupt,
 ) -> Result<FirstState> {
-    if cache_entry.first_state().is_none() {
+    if !cache_entry.is_filled() {
         let mut command = Command::new(lab);
         command.arg("prepare").arg(folder.scenario()).arg("--cache").arg(cache);
-        let mut process = Process::spawn(command, None).trying("generate the state")?;
-        while process.ended().is_none() {
-            signal.tick()?;
-        }
-        signal.tick()?;
+        Process::spawn(command, None).trying("generate the state")?.wait(signal)?;
     }
-    cache_entry.first_state().ok_or_else(|| Error::NotUp("the state could not be generated".into()))
+    let first_state = cache_entry.first_state().filter(|_| cache_entry.is_filled());
+    first_state.ok_or_else(|| Error::NotUp("the state could not be generated".into()))
 }
 
 /// The machines of a run derive their addresses from what they have in common. One alone draws its
@@ -287,6 +350,7 @@ fn open_links(
     run: &Identity,
     topology: &[Member],
     machines: &Machines,
+    porter: Option<&Porter>,
 ) -> Result<(Addresses, Links)> {
     let common = run.start_ms.map(|start| {
         let hash = keccak256(format!("{start} {} {}", run.machines, run.scenario.to_toml()));
@@ -306,7 +370,14 @@ fn open_links(
             sites: run.scenario.sites.iter().map(site_link).collect(),
             machines: machines.clone(),
         };
-        match Links::open(layout) {
+        let opened = Links::open(layout).and_then(|links| {
+            if let Some(porter) = porter {
+                porter.open(&links)?;
+                links.carry_packets()?;
+            }
+            Ok(links)
+        });
+        match opened {
             Err(error) if error.kind() == ErrorKind::AddrInUse && tries < ADDRESS_TRIES => {
                 tries += 1
             }

@@ -7,9 +7,11 @@
 //!
 //! However the lab ends, even by SIGKILL, its processes end with it and its files are removed.
 
+mod ageing;
 mod audit;
 mod backup;
 pub mod child;
+mod comeback;
 mod copy;
 mod cores;
 mod first_state;
@@ -17,6 +19,7 @@ mod folder;
 mod heads;
 mod launch;
 mod local_run;
+mod machines;
 mod node;
 mod options;
 mod play;

@@ -14,14 +14,16 @@ use alloy_primitives::hex;
 use larkspur::DataDir;
 use larkspur::units::size;
 use larkspur_net::NodeId;
-use larkspur_state::clone_store;
+use larkspur_state::{clone_store, clone_store_by};
 use rustix::process::Signal;
 
 use super::backup::{Backup, Outcome};
 use super::child::Scheduling;
+use super::comeback::Comeback;
 use super::cores::Cores;
 use super::heads::Heads;
 use super::launch::Launcher;
+use super::machines::{Machine, for_free, while_off};
 use super::process::Process;
 use super::topology::{Member, Role};
 use super::watch::{Awaited, Observation, Watch};
@@ -29,8 +31,9 @@ use super::{Context, Result, first_state, folder, now_ms};
 use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
+use crate::machine::volume;
 use crate::report::following::{self, Standing};
-use crate::report::{Audit, Figures, InjectedFault, Joined, Record, Sample};
+use crate::report::{Audit, Figures, InjectedFault, Joined, Limits, Packets, Record, Sample};
 use crate::scenario::{Action, Rate};
 
 /// A process that has not answered by now counts as up all the same, for a fault that waits its
@@ -73,8 +76,14 @@ pub(super) struct Node {
     /// The process of a joiner that does not stay, until that has stopped.
     leaving: Option<Process>,
     pub(super) backup: Option<Backup>,
+    /// The backups that are verified after the run, each with the number of its strike.
+    pub(super) unverified_backups: Vec<(usize, PathBuf)>,
+    /// One for each fault that has been undone since it last answered a read.
+    pub(super) comebacks: Vec<Comeback>,
     disk: Option<Disk>,
     datadir: DataDir,
+    /// It comes after the processes, which must have ended before it is dropped.
+    pub(super) machine: Option<Machine>,
 }
 
 /// One life of a node.
@@ -91,27 +100,36 @@ pub(super) struct Running {
 
 impl Node {
     /// A node with its key, and with the first state if it begins with that.
-    pub(super) fn new(member: &Member, env: &NodeEnv) -> Result<Self> {
+    pub(super) fn new(member: &Member, machine: Option<Machine>, env: &NodeEnv) -> Result<Self> {
         let datadir = DataDir::from(env.launcher.datadir(member));
         lay_key(member, datadir.path()).at("make", datadir.path())?;
-        if member.has_first_state() {
-            clone_store(env.launcher.first_state_of(member), &datadir.state())
+        // A volume has it already.
+        if let Some(store) =
+            env.launcher.first_states.get(&member.place).filter(|_| machine.is_none())
+        {
+            clone_store(store, &datadir.state())
                 .trying("link to the first state (are --cache and --dir on one file system?)")?;
         }
         let (name, joiner) = (member.name.clone(), member.is_joiner());
-        Self::resume(member, Record { name, joiner, ..Record::default() }, env)
+        Self::resume(member, Record { name, joiner, ..Record::default() }, machine, env)
     }
 
     /// A node with what its folder holds.
-    pub(super) fn resume(member: &Member, record: Record, env: &NodeEnv) -> Result<Self> {
+    pub(super) fn resume(
+        member: &Member,
+        record: Record,
+        machine: Option<Machine>,
+        env: &NodeEnv,
+    ) -> Result<Self> {
         if record.starts > 0 {
             wait_until_closed(env.launcher.addresses.http(member.place));
         }
         let datadir = DataDir::from(env.launcher.datadir(member));
         let scratch = env.launcher.folder.own("disks").join(&member.name);
-        let disk =
-            disk_options(member, env).map(|options| Disk::new(datadir.path(), &scratch, options));
-        let disk = disk.transpose().at("make a disk at", &scratch)?;
+        let pins = env.launcher.home(member).join("pins");
+        let make = |options| Disk::new(datadir.path(), &scratch, &pins, options);
+        let disk = while_off(machine.as_ref(), || disk_options(member, env).map(make).transpose());
+        let disk = disk.at("make a disk at", &scratch)?;
         let (member, faults) = (member.clone(), Vec::new());
         Ok(Self {
             member,
@@ -122,8 +140,11 @@ impl Node {
             running: None,
             leaving: None,
             backup: None,
+            unverified_backups: Vec::new(),
+            comebacks: Vec::new(),
             disk,
             datadir,
+            machine,
         })
     }
 
@@ -140,11 +161,8 @@ impl Node {
         self.tell(env, Note::Started);
         let since_ms = now_ms();
         let link_bytes_before = (env.links.bytes_in(*place), env.links.bytes_out(*place));
-        let cores = self.member.is_joiner().then(|| env.cores.of_joiner(*place));
-        let is_crowded = env.joiners + env.honest_peers > CROWD_NODES;
-        let yields = is_crowded && !matches!(self.member.role, Role::Chain);
         let log = env.launcher.log(&self.member, "log");
-        let process = Process::spawn_as(command, Some(&log), Scheduling { cores, yields })
+        let process = Process::spawn_as(command, Some(&log), self.scheduling(env))
             .trying(format!("start {name}"))?;
 
         let awaited = if !self.member.is_joiner() || self.record.joined.is_some() {
@@ -166,6 +184,24 @@ impl Node {
         self.record.started_ms.get_or_insert(since_ms);
         self.record.starts += 1;
         Ok(())
+    }
+
+    /// Where the processes of its machine run.
+    fn scheduling(&self, env: &NodeEnv) -> Scheduling {
+        let is_crowded = env.joiners + env.honest_peers > CROWD_NODES;
+        let memory = self.machine.as_ref().and_then(|machine| machine.memory.as_ref());
+        Scheduling {
+            cores: env.cores.of(self.member.place, self.member.is_joiner()),
+            yields: is_crowded && !matches!(self.member.role, Role::Chain),
+            group: memory.map(|memory| memory.folder().into()),
+        }
+    }
+
+    /// Lets its volume run freely from now on, as the run is over.
+    pub(super) fn lift_limits(&self) {
+        if let Some(machine) = &self.machine {
+            machine.volume.set_metered(false);
+        }
     }
 
     fn tell(&self, env: &NodeEnv, note: Note) {
@@ -233,7 +269,12 @@ impl Node {
             heal_seconds: observation.heal_seconds,
             ..running.process.usage()
         };
-        self.record.figures = running.figures_before.followed_by(life);
+        let device = self.machine.as_ref().map(|machine| machine.volume.usage());
+        self.record.figures = Figures {
+            device_reads: device.map(|device| device.reads),
+            device_read_bytes: device.map(|device| device.read_bytes),
+            ..running.figures_before.followed_by(life)
+        };
         self.lifted_ms.take_if(|lifted_ms| observation.synced() && observation.at_ms > *lifted_ms);
     }
 
@@ -302,7 +343,10 @@ impl Node {
         self.running = None;
         self.tell(env, Note::Struck(Action::Kill));
         let log = last_lines(&env.launcher.log(&self.member, "log"));
-        Some(format!("{} ended by itself ({status}): {log}", self.member.name))
+        let memory = self.machine.as_ref().and_then(|machine| machine.memory.as_ref());
+        let lacked_memory = memory.is_some_and(|memory| memory.usage().kills > 0);
+        let how = if lacked_memory { "was killed for lack of memory" } else { "ended by itself" };
+        Some(format!("{} {how} ({status}): {log}", self.member.name))
     }
 
     /// Whether a fault can strike now, or has to wait its turn.
@@ -344,7 +388,8 @@ impl Node {
         self.tell(env, Note::Struck(action));
         self.switch(action, true, env)?;
         let disk = self.disk.as_ref().filter(|_| action == Action::PowerLoss);
-        let loss = disk.map(Disk::lose_power).transpose()?;
+        let loss = disk.map(|disk| while_off(self.machine.as_ref(), || disk.lose_power()));
+        let loss = loss.transpose()?;
         Ok(loss.map(|loss| format!("{} and {} names lost", size(loss.bytes), loss.lost_names)))
     }
 
@@ -365,7 +410,8 @@ impl Node {
         }
         self.lifted_ms = Some(now_ms());
         self.switch(action, false, env)?;
-        let damage = action.destroys_data().then(|| self.damage(action, fault, env)).transpose()?;
+        let damage = || while_off(self.machine.as_ref(), || self.damage(action, fault, env));
+        let damage = action.destroys_data().then(damage).transpose()?;
         self.tell(env, Note::Lifted(action));
         Ok(damage)
     }
@@ -375,7 +421,9 @@ impl Node {
         let must_verify = self.member.is_larkspur()
             && self.faults.is_empty()
             && Client::new(env.launcher.addresses.http(self.member.place)).ready() == Some(true);
-        self.backup = Some(Backup::begin(&env.launcher, &self.member, number, must_verify)?);
+        let scheduling = self.machine.as_ref().map(|_| self.scheduling(env)).unwrap_or_default();
+        self.backup =
+            Some(Backup::begin(&env.launcher, &self.member, number, must_verify, scheduling)?);
         Ok(())
     }
 
@@ -384,12 +432,21 @@ impl Node {
         let Some(backup) = &mut self.backup else { return Ok(None) };
         let Some(outcome) = backup.advance(&env.launcher, &self.member)? else { return Ok(None) };
         self.backup = None;
-        let Outcome::Checked(audit) = outcome else {
-            return Ok(Some("not checked, as the node was syncing or under another fault"));
-        };
+        Ok(Some(match outcome {
+            Outcome::Unchecked => "not checked, as the node was syncing or under another fault",
+            Outcome::Checked(audit) => self.note_backup(audit),
+            Outcome::PutOff(strike, dir) => {
+                self.unverified_backups.push((strike, dir));
+                "made, and to be verified after the run"
+            }
+        }))
+    }
+
+    /// Writes down the audit of a backup, and says it in words.
+    pub(super) fn note_backup(&mut self, audit: Audit) -> &'static str {
         let effect = if matches!(audit, Audit::Whole(_)) { "verified" } else { "does not verify" };
         self.record.backups.push(audit);
-        Ok(Some(effect))
+        effect
     }
 
     /// The room that its data folder takes, with the files that it shares in full.
@@ -455,13 +512,16 @@ impl Node {
         let paused = self.faults.contains(&Action::Pause);
         let mut process = self.running.as_mut().filter(|_| !paused).map(|life| &mut life.process);
         process.iter_mut().for_each(|process| process.freeze());
-        let copied = clone_store(self.datadir.path(), &copy);
+        let copied = for_free(self.machine.as_ref(), || match self.machine {
+            Some(_) => clone_store_by(self.datadir.path(), &copy, &volume::copy_uncached),
+            None => clone_store(self.datadir.path(), &copy),
+        });
         process.iter_mut().for_each(|process| process.signal(Signal::CONT));
         copied
     }
 
     fn copy_for(&self, fault: usize, env: &NodeEnv) -> PathBuf {
-        env.launcher.folder.own("copies").join(format!("{}-{fault}", self.member.name))
+        env.launcher.home(&self.member).join(format!("copy-{fault}"))
     }
 
     /// Takes its process away at the end of the run, and writes down how it stood.
@@ -482,6 +542,16 @@ impl Node {
         }
         let tally = self.disk.as_ref().and_then(|disk| disk.tally().ok());
         self.record.disk = tally.and_then(|tally| serde_json::to_value(tally).ok());
+        let machine = self.machine.as_ref();
+        let packets = self.member.hardware().loss.map(|_| {
+            let [lost, spared] = env.links.lost_and_spared_packets(self.member.place);
+            Packets { lost, spared }
+        });
+        self.record.limits = Limits {
+            volume: machine.map(|machine| machine.volume.usage()),
+            memory: machine.and_then(|machine| Some(machine.memory.as_ref()?.usage())),
+            packets,
+        };
     }
 }
 

@@ -6,12 +6,10 @@ use std::time::Duration;
 
 use clap::{Args, value_parser};
 
+use super::copy::PlainCopy;
 use super::{Error, Result};
 use crate::report::Outputs;
 use crate::scenario::Scenario;
-
-/// Long enough for TCP to reach its speed between regions, and short next to a join.
-const FLEET_COPY: Duration = Duration::from_secs(10);
 
 /// Which scenario.
 #[derive(Debug, Args)]
@@ -140,17 +138,21 @@ pub struct Run {
     pub(super) setting: Setting,
     #[command(flatten)]
     pub(super) outputs: Outputs,
-    /// First copy for this long over the first joiner's link [default: 10s on many machines, else
-    /// 0s]
+    /// First time a plain copy over the first joiner's link: of the whole state, or for this long
+    /// [default: 10s on many machines, else none]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
-    plain_copy: Option<Duration>,
+    plain_copy: Option<Option<Duration>>,
     #[command(flatten)]
     pub(super) fleet: Option<Fleet>,
 }
 
 impl Run {
-    pub(super) fn plain_copy(&self) -> Duration {
-        self.plain_copy.or(self.fleet.as_ref().map(|_| FLEET_COPY)).unwrap_or_default()
+    pub(super) fn plain_copy(&self) -> PlainCopy {
+        match self.plain_copy {
+            None => PlainCopy::Unasked,
+            Some(None) => PlainCopy::Whole,
+            Some(Some(length)) => PlainCopy::For(length),
+        }
     }
 }
 

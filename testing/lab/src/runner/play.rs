@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::copy::PlainCopy;
 use super::folder::publish;
 use super::local_run::LocalRun;
 use super::node::Node;
@@ -24,9 +25,9 @@ const SAVE_MS: u64 = 1_000;
 const RECOVERY_MS: u64 = 60_000;
 
 /// Runs the scenario to its end, and leaves what happened in the local run's part.
-pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<()> {
+pub(super) fn perform(local_run: &mut LocalRun, plain_copy: PlainCopy) -> Result<()> {
     let clock_ms = match local_run.part.run.start_ms {
-        Some(start_ms) => raise_share(local_run, start_ms, plain_copy)?,
+        Some(start_ms) => raise_share(local_run, start_ms, plain_copy.length_on_many_machines())?,
         None => raise(local_run, plain_copy)?,
     };
     local_run.part.clock_ms = clock_ms;
@@ -47,7 +48,10 @@ pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<
     strikes::lift_all(local_run)?;
     let deadline_ms = deadline_ms.max(now_ms() + RECOVERY_MS);
     let expect = local_run.scenario().expect;
-    let is_busy = |node: &Node| is_recovering(node, expect) || node.backup.is_some();
+    let is_busy = |node: &Node| {
+        let is_about_to_answer = !node.comebacks.is_empty() && node.is_ready(now_ms());
+        is_recovering(node, expect) || is_about_to_answer || node.backup.is_some()
+    };
     while local_run.nodes.iter().any(is_busy) && now_ms() < deadline_ms {
         rounds.next(local_run)?;
     }
@@ -69,7 +73,7 @@ pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<
 
 /// Brings the network up, and keeps it until a signal comes.
 pub(super) fn stand_by(local_run: &mut LocalRun) -> Result<()> {
-    let clock_ms = raise(local_run, Duration::ZERO)?;
+    let clock_ms = raise(local_run, PlainCopy::Unasked)?;
     local_run.publish()?;
     local_run.view.start_clock(clock_ms);
     let network = local_run.env.launcher.folder.public("network.toml");
@@ -82,16 +86,17 @@ pub(super) fn stand_by(local_run: &mut LocalRun) -> Result<()> {
 }
 
 /// Starts the peers and then the chain, so that no peer misses a block. Returns once all follow.
-fn raise(local_run: &mut LocalRun, plain_copy: Duration) -> Result<u64> {
-    copy::offer(local_run, plain_copy)?;
-    copy::take(local_run, plain_copy);
+fn raise(local_run: &mut LocalRun, plain_copy: PlainCopy) -> Result<u64> {
+    copy::take_from_peers(local_run, plain_copy)?;
     start_where(local_run, |node| matches!(node.member.role, Role::Peer(_)))?;
     await_nodes(local_run, "come up", |local_run, node| {
         node.observation().is_some() || local_run.env.launcher.tally(&node.member).exists()
     })?;
     start_where(local_run, |node| matches!(node.member.role, Role::Chain))?;
     await_nodes(local_run, "follow the chain", |local_run, node| match node.member.role {
-        Role::Chain => local_run.chain().iter().any(|entry| entry.number > 0),
+        Role::Chain => {
+            local_run.chain().iter().any(|entry| entry.number > local_run.scenario().past_blocks())
+        }
         _ => {
             !node.member.is_honest_peer()
                 || node.observation().is_some_and(|observation| observation.synced())
@@ -210,6 +215,7 @@ impl Rounds {
         local_run.signal.tick()?;
         notice_crashes(local_run)?;
         strikes::advance_backups(local_run)?;
+        strikes::note_comebacks(local_run);
         let mut has_one_left = false;
         for node in &mut local_run.nodes {
             if node.take_arrival(&local_run.env) {
@@ -236,7 +242,7 @@ impl Rounds {
 }
 
 fn notice_crashes(local_run: &mut LocalRun) -> Result<()> {
-    local_run.relays.check()?;
+    local_run.check_hardware()?;
     while let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env)) {
         local_run.view.say(&crash);
         local_run.part.failures.push(crash);
@@ -274,6 +280,7 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
     let minute = now_ms.saturating_sub(part.clock_ms) / 60_000;
     let (mut peer_is_ready, mut bytes_out) = (false, 0);
+    let mut device_reads = 0;
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
         node.measure(env);
         node.sample_memory(minute as usize);
@@ -286,6 +293,7 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
         }
         cpu_seconds += node.record.figures.cpu_seconds;
         bytes_out += node.record.figures.bytes_out;
+        device_reads += node.record.figures.device_reads.unwrap_or(0);
         let untouched = !part.strikes.iter().any(|strike| strike.node == node.member.name);
         peer_is_ready |= untouched && node.is_ready(now_ms);
         if let Some(observation) = node.observation().filter(|_| untouched) {
@@ -298,6 +306,7 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
     part.serving_bytes_out.push((now_ms, bytes_out));
+    part.serving_device_reads.push((now_ms, device_reads));
     part.watched_until_ms = now_ms;
     for (site, [bytes_in, bytes_out]) in part.site_bytes.iter_mut().enumerate() {
         let [entered, left] = env.links.take_site_bytes(site);

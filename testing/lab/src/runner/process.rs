@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::child::{self, Scheduling};
+use super::local_run::Interrupt;
 use crate::report::Figures;
 
 /// A thread stops when its system call returns, and the longest of those is a sync.
@@ -27,7 +28,7 @@ impl Process {
         Self::spawn_as(command, log, Scheduling::default())
     }
 
-    /// As [`Self::spawn`], on other cores or at another priority than the lab's.
+    /// As [`Self::spawn`], with other cores, memory or priority than the lab's.
     pub(super) fn spawn_as(
         command: Command,
         log: Option<&Path>,
@@ -49,6 +50,18 @@ impl Process {
     /// How it ended, if it has.
     pub(super) fn ended(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
+    }
+
+    /// Waits until it has ended, or the lab is interrupted.
+    pub(super) fn wait(&mut self, signal: &Interrupt) -> super::Result<ExitStatus> {
+        loop {
+            // A Ctrl-C may be why it has ended, so that is looked for last.
+            let ended = self.ended();
+            signal.tick()?;
+            if let Some(status) = ended {
+                return Ok(status);
+            }
+        }
     }
 
     pub(super) fn signal(&mut self, signal: Signal) {

@@ -21,7 +21,7 @@ pub(super) fn await_nodes(
     let (mut fewest, mut deadline_ms, mut line_ms) = (usize::MAX, 0, now_ms() + LINE_MS);
     loop {
         local_run.signal.tick()?;
-        local_run.relays.check()?;
+        local_run.check_hardware()?;
         if let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env))
         {
             return Err(Error::NotUp(crash));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::comeback::Comeback;
 use super::local_run::LocalRun;
 use super::node::Node;
 use super::schedule::Due;
@@ -56,6 +57,17 @@ pub(super) fn advance_backups(local_run: &mut LocalRun) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Writes down which nodes have answered again after their faults.
+pub(super) fn note_comebacks(local_run: &mut LocalRun) {
+    for node in &mut local_run.nodes {
+        node.comebacks.retain(|comeback| {
+            let answered_ms = comeback.answered_ms();
+            local_run.part.strikes[comeback.strike].answered_ms = answered_ms;
+            answered_ms.is_none()
+        });
+    }
 }
 
 /// Lifts at once every fault that was going to be lifted.
@@ -149,6 +161,13 @@ fn lift(local_run: &mut LocalRun, number: usize) -> Result<()> {
     local_run.view.fault(&what, effect.as_deref());
     strike.effect = effect.or(strike.effect.take());
     strike.lifted_ms = Some(now_ms());
+    if node.member.is_honest_peer()
+        || node.record.joined.as_ref().is_some_and(|it| Some(it.at_ms) <= strike.struck_ms)
+    {
+        strike.was_synced = true;
+        let http = local_run.env.launcher.addresses.http(node.member.place);
+        node.comebacks.push(Comeback::watch(number, http, local_run.env.checker.reads()));
+    }
     if strike.action.kills() {
         node.start(&local_run.env)?;
         local_run.publish_nodes()?;

@@ -8,7 +8,7 @@ use alloy_primitives::keccak256;
 use larkspur_chain::SecretKey;
 
 use crate::link::{Public, Shape};
-use crate::scenario::{Addressing, Behaviour, CHAIN, Joiners, Peers, Rate, Scenario};
+use crate::scenario::{Addressing, Behaviour, CHAIN, Hardware, Joiners, Peers, Rate, Scenario};
 
 /// With this many serving machines, one can be spared for the chain. Among overloaded peers it would
 /// make its roots late, and so make the run easier for all.
@@ -91,6 +91,24 @@ impl Member {
         }
     }
 
+    /// Its machine. The nodes that the lab plays have no limits.
+    pub(crate) fn hardware(&self) -> Hardware {
+        match &self.role {
+            Role::Peer(group) => group.hardware(),
+            Role::Joiner(group, _) => group.hardware(),
+            Role::BadJoiner(..) | Role::Chain => Hardware::default(),
+        }
+    }
+
+    /// The number of the block at which its store is at the start, if it begins with one.
+    pub(crate) fn first_block(&self, scenario: &Scenario) -> Option<u64> {
+        let missed = match &self.role {
+            Role::Joiner(group, _) => scenario.missed_blocks(group),
+            _ => 0,
+        };
+        self.has_first_state().then(|| scenario.past_blocks() - u64::from(missed))
+    }
+
     pub(crate) fn is_honest_peer(&self) -> bool {
         matches!(&self.role, Role::Peer(group) if group.behaviour == Behaviour::Honest)
     }
@@ -124,7 +142,7 @@ impl Member {
         let (uplink, downlink, rtt, reachable) = match &self.role {
             Role::Peer(group) => (group.uplink, group.downlink, group.rtt, group.reachable),
             Role::Joiner(group, _) | Role::BadJoiner(group, _) => {
-                (group.uplink, group.downlink, Duration::ZERO, group.reachable)
+                (group.uplink, group.downlink, group.rtt, group.reachable)
             }
             Role::Chain => (None, None, Duration::ZERO, true),
         };
@@ -132,6 +150,7 @@ impl Member {
             uplink: rate(uplink),
             downlink: rate(downlink),
             rtt,
+            loss: self.hardware().loss,
             machine: self.machine,
             site: self.site,
             is_behind_nat: !reachable,
@@ -244,14 +263,11 @@ pub(crate) fn wire_rate(scenario: &Scenario, group: &Joiners) -> Option<f64> {
     let honest = scenario.peers.iter().filter(|peers| peers.behaviour == Behaviour::Honest);
     let uplinks: Option<f64> = honest
         .filter(|peers| peers.count > 0)
-        .map(|peers| Some(rate(peers.uplink?) * f64::from(peers.count)))
+        .map(|peers| Some(rate(peers.serving_rate()?) * f64::from(peers.count)))
         .sum();
     let joiners: u32 = scenario.joiners.iter().map(|joiners| joiners.count).sum();
     let share = uplinks.filter(|sum| *sum > 0.0).map(|sum| sum / f64::from(joiners));
-    [group.downlink.map(rate), group.disk_rate.map(rate), share]
-        .into_iter()
-        .flatten()
-        .reduce(f64::min)
+    [group.intake().map(rate), share].into_iter().flatten().reduce(f64::min)
 }
 
 #[cfg(test)]
@@ -321,5 +337,7 @@ mod tests {
         assert_eq!(rate(honest, r#"downlink = "9MB", disk_rate = "2MB""#), Some(2e6));
         assert_eq!(rate(&format!(r#"{honest}, {{ name = "c" }}"#), ""), None);
         assert_eq!(rate(bad, ""), None);
+        assert_eq!(rate(honest, r#"disk = { rate = "3MB" }"#), Some(3e6));
+        assert_eq!(rate(r#"{ uplink = "4MB", disk = { rate = "1MB" } }"#, ""), Some(1e6));
     }
 }

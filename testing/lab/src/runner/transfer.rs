@@ -3,7 +3,7 @@
 //! The protocol is all that two builds are sure to have in common. Their stores' formats may differ,
 //! and `larkspur init` would give the state another header 0 than the lab's.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -28,6 +28,64 @@ const FRESH_INTERVALS: u32 = u32::MAX;
 /// A build that has verified nothing more for this long never will.
 const STUCK_MS: u64 = 120_000;
 
+/// A folder in which nodes prepare stores before a run. They are known by their numbers.
+pub(super) struct Workshop<'a> {
+    folder: &'a Path,
+    pub(super) addresses: Addresses,
+}
+
+impl<'a> Workshop<'a> {
+    pub(super) fn open(folder: &'a Path, network: Network) -> Result<Self> {
+        let network = Network { root_interval: ROOT_INTERVAL, ..network };
+        publish(&folder.join("network.toml"), &network.to_toml())?;
+        Ok(Self { folder, addresses: Addresses::new(rand::random()) })
+    }
+
+    pub(super) fn datadir(&self, node: usize) -> DataDir {
+        DataDir::from(self.folder.join(node.to_string()))
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.folder.join(format!("{node}.log"))
+    }
+
+    /// Has a node begin with a clone of `store`, and says how it will be reached.
+    pub(super) fn give_store(&self, node: usize, store: &Path) -> Result<Contact> {
+        clone_store(store, &self.datadir(node).state()).at("link to", store)?;
+        let key = self.datadir(node).key().trying("make a key")?;
+        Ok(Contact::new(key.public_key(), self.addresses.listen(node)))
+    }
+
+    pub(super) fn start(&self, program: &Path, node: usize, flags: &[&str]) -> Result<Process> {
+        let mut command = Command::new(program);
+        command.arg("run").arg("--network").arg(self.folder.join("network.toml"));
+        command.arg("--datadir").arg(self.datadir(node).path());
+        command.args(["--listen", &self.addresses.listen(node).to_string()]);
+        command.args(["--http", &self.addresses.http(node).to_string()]);
+        command.args(["--fresh-intervals", &FRESH_INTERVALS.to_string()]).args(flags);
+        Process::spawn(command, Some(&self.log(node))).at("start", program)
+    }
+
+    /// Stops a node cleanly, so that its store opens quickly.
+    pub(super) fn stop(&self, node: &mut Process, signal: &Interrupt) -> Result<()> {
+        node.signal(Signal::TERM);
+        let deadline_ms = now_ms() + STUCK_MS;
+        while node.ended().is_none() {
+            signal.tick()?;
+            if now_ms() > deadline_ms {
+                return Err(Error::NotUp("a node that prepared a store does not stop".into()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Says that `program` could not do something, with the end of a node's log.
+    pub(super) fn failure(&self, node: usize, program: &Path, to: &str) -> Error {
+        let (program, why) = (program.display(), last_lines(&self.log(node)));
+        Error::NotUp(format!("{program} could not {to}: {why}"))
+    }
+}
+
 /// Has the `taker` fetch the state that is in `store` from the `giver`. Both work in `draft`.
 /// Returns the taker's data folder.
 pub(super) fn transfer(
@@ -37,28 +95,13 @@ pub(super) fn transfer(
     draft: &Path,
     signal: &Interrupt,
 ) -> Result<DataDir> {
-    let (addresses, file) = (Addresses::new(rand::random()), draft.join("network.toml"));
-    publish(&file, &Network { root_interval: ROOT_INTERVAL, ..network }.to_toml())?;
-    let datadirs = ["giver", "taker"].map(|name| DataDir::from(draft.join(name)));
-    let log = |node: usize| datadirs[node].path().with_extension("log");
-    let start = |program: &Path, node: usize, flags: &[&str]| {
-        let mut command = Command::new(program);
-        command.arg("run").arg("--network").arg(&file).arg("--datadir").arg(datadirs[node].path());
-        command.args(["--listen", &addresses.listen(node).to_string()]);
-        command.args(["--http", &addresses.http(node).to_string()]);
-        command.args(["--fresh-intervals", &FRESH_INTERVALS.to_string()]).args(flags);
-        Process::spawn(command, Some(&log(node))).at("start", program)
-    };
-    clone_store(store, &datadirs[0].state()).at("link to", store)?;
-    let key = datadirs[0].key().trying("make a key")?;
-    let enode = Contact::new(key.public_key(), addresses.listen(0)).to_string();
-    let mut nodes = [start(giver, 0, &[])?, start(taker, 1, &["--peer", &enode])?];
+    let workshop = Workshop::open(draft, network)?;
+    let enode = workshop.give_store(0, store)?.to_string();
+    let mut nodes =
+        [workshop.start(giver, 0, &[])?, workshop.start(taker, 1, &["--peer", &enode])?];
 
-    let failure = |node| {
-        let (taker, why) = (taker.display(), last_lines(&log(node)));
-        Error::NotUp(format!("{taker} could not fetch the first state: {why}"))
-    };
-    let watch = Watch::start(addresses.http(1), 1, Awaited::Synced);
+    let failure = |node| workshop.failure(node, taker, "fetch the first state");
+    let watch = Watch::start(workshop.addresses.http(1), 1, Awaited::Synced);
     let (mut verified_bytes, mut deadline_ms) = (0, now_ms() + STUCK_MS);
     while watch.take_arrival().is_none() {
         signal.tick()?;
@@ -73,9 +116,6 @@ pub(super) fn transfer(
             return Err(failure(1));
         }
     }
-    nodes[1].signal(Signal::TERM);
-    while nodes[1].ended().is_none() && now_ms() < deadline_ms {
-        signal.tick()?;
-    }
-    Ok(DataDir::from(datadirs[1].path()))
+    workshop.stop(&mut nodes[1], signal)?;
+    Ok(workshop.datadir(1))
 }

@@ -26,27 +26,32 @@ fn style(template: &str) -> ProgressStyle {
 /// The progress of generating the first state.
 pub(super) struct Generation {
     bar: ProgressBar,
-    leaves: u64,
+    what: String,
+    total: u64,
     next_line_ms: AtomicU64,
 }
 
 impl Generation {
-    pub(super) fn start(leaves: u64) -> Self {
-        let template = "Generating the state {bar:30.green/dim} {percent:>3}%  {eta} left";
-        let bar = ProgressBar::new(leaves).with_style(style(template));
-        Self { bar, leaves, next_line_ms: AtomicU64::new(now_ms() + LINE_INTERVAL_MS) }
+    pub(super) fn start(what: String, total: u64) -> Self {
+        let template = "{msg} {bar:30.green/dim} {percent:>3}%  {eta} left";
+        let bar = ProgressBar::new(total).with_style(style(template)).with_message(what.clone());
+        Self { bar, what, total, next_line_ms: AtomicU64::new(now_ms() + LINE_INTERVAL_MS) }
     }
 
     pub(super) fn show(&self, done: u64) {
         self.bar.set_position(done);
         if self.bar.is_hidden() && now_ms() >= self.next_line_ms.load(Relaxed) {
             self.next_line_ms.store(now_ms() + LINE_INTERVAL_MS, Relaxed);
-            eprintln!("Generating the state: {}%", done * 100 / self.leaves.max(1));
+            eprintln!("{}: {}%", self.what, done * 100 / self.total.max(1));
         }
     }
 
-    pub(super) fn finish(&self, first_state: &FirstState) {
+    pub(super) fn end(&self) {
         self.bar.finish_and_clear();
+    }
+
+    pub(super) fn finish(&self, first_state: &FirstState) {
+        self.end();
         let (leaves, seconds) = (HumanCount(first_state.leaves), self.bar.elapsed().as_secs_f64());
         eprintln!("Generated {leaves} leaves, {}, in {seconds:.1} s", size(first_state.flat_bytes));
     }

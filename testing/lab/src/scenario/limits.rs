@@ -17,9 +17,13 @@ use crate::link::Addresses;
 /// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
 const MAX_LEAVES: u32 = 3_000_000_000;
 
-const PLAYED_BY_THE_LAB: &str = "only an honest node has one: the lab itself plays the bad ones";
+/// Every process that models the state keeps about 50 bytes for each change before the run.
+pub(super) const MAX_PAST_CHANGES: u32 = 1_000_000_000;
 
-fn require(holds: bool, key: &str, why: impl Into<String>) -> Result<(), Error> {
+pub(super) const PLAYED_BY_THE_LAB: &str =
+    "only an honest node has one: the lab itself plays the bad ones";
+
+pub(super) fn require(holds: bool, key: &str, why: impl Into<String>) -> Result<(), Error> {
     if holds { Ok(()) } else { Err(Error::Key { key: key.into(), why: why.into() }) }
 }
 
@@ -31,7 +35,7 @@ fn not_negative(value: f64, key: &str) -> Result<(), Error> {
     require(value.is_finite() && value >= 0.0, key, format!("{value} is not a number from 0 up"))
 }
 
-fn not_zero(value: Option<u32>, key: &str) -> Result<(), Error> {
+pub(super) fn not_zero(value: Option<u32>, key: &str) -> Result<(), Error> {
     require(value != Some(0), key, "must be at least 1")
 }
 
@@ -66,7 +70,6 @@ impl Scenario {
         for (index, group) in self.joiners.iter().enumerate() {
             claim(&mut names, &group.name, &format!("joiners[{index}].name"))?;
             not_zero(Some(group.max_peers), &format!("joiners[{index}].max_peers"))?;
-            not_zero(group.cores, &format!("joiners[{index}].cores"))?;
             let is_honest = group.behaviour == Behaviour::Honest;
             let why = "a joiner is honest, or a freeloader, boaster or poisoner";
             let fits = is_honest || group.behaviour.is_of_bad_joiner();
@@ -83,6 +86,7 @@ impl Scenario {
             "no peer can be dialled, so none is a bootnode",
         )?;
         self.check_sites()?;
+        self.check_real_machines()?;
         not_zero(self.bootnodes, "bootnodes")?;
         self.check_room()?;
         if self.addressing == Addressing::Direct {
@@ -127,6 +131,7 @@ impl Scenario {
             refuse(group.site.is_some(), "peers", index, "site")?;
             refuse(!group.reachable, "peers", index, "reachable")?;
             refuse(!group.rtt.is_zero(), "peers", index, "rtt")?;
+            refuse(group.loss.is_some(), "peers", index, "loss")?;
             refuse(group.addresses.is_some(), "peers", index, "addresses")?;
         }
         for (index, group) in self.joiners.iter().enumerate() {
@@ -134,6 +139,8 @@ impl Scenario {
             refuse(group.downlink.is_some(), "joiners", index, "downlink")?;
             refuse(group.site.is_some(), "joiners", index, "site")?;
             refuse(!group.reachable, "joiners", index, "reachable")?;
+            refuse(!group.rtt.is_zero(), "joiners", index, "rtt")?;
+            refuse(group.loss.is_some(), "joiners", index, "loss")?;
         }
         for (index, fault) in self.faults.iter().enumerate() {
             refuse(matches!(fault.action, Action::Cut | Action::Partition), "faults", index, "do")?;
@@ -224,6 +231,17 @@ fn check_state(state: &State) -> Result<(), Error> {
     let spellings = if code_bytes == 0 { 0 } else { 256u32.saturating_pow(code_bytes) };
     let why = "too short for so many distinct codes";
     require(state.codes.min(contracts) <= spellings, "state.code_bytes", why)?;
+
+    require(
+        state.aged_by <= MAX_PAST_CHANGES,
+        "state.aged_by",
+        format!("{MAX_PAST_CHANGES} at most"),
+    )?;
+    require(
+        state.aged_by == 0 || (accounts > 0 && (slots > 0 || contracts == 0)),
+        "state.aged_by",
+        "the state has no accounts to change, or its contracts no slots",
+    )?;
 
     not_negative(state.storage_skew, "state.storage_skew")?;
     share(state.twins, "state.twins")?;

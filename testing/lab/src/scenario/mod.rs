@@ -3,6 +3,7 @@
 //! A [`Scenario`] that was loaded is possible: the lab can build and run it without further checks.
 //! Anything else is refused with an error that names the key.
 
+mod hardware;
 mod limits;
 mod moment;
 mod nodes;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use larkspur_state::{FirstState, Genesis, Model};
 use serde::{Deserialize, Serialize};
 
+pub use hardware::{Hardware, Volume};
 pub use larkspur_adversary::Behaviour;
 pub use larkspur_state::spec::{Chain, MAX_CODE_BYTES, State, Values};
 pub use moment::Moment;
@@ -25,6 +27,12 @@ pub use units::Rate;
 /// The slots that a serving node has besides those for joiners: for other peers, the chain, the
 /// checker and nodes started by hand.
 const SPARE_SLOTS: u32 = 80;
+
+/// A change costs the chain's store about 25 µs, much of it on one thread. From so many a second on, it has too
+/// little slack to be sure of its pace.
+const HEAVY_CHANGES_PER_SECOND: f64 = 20_000.0;
+/// The chain runs for about this long beyond `timeout` and `linger`, while peers come up and nodes recover.
+const RUN_MARGIN: Duration = Duration::from_secs(20);
 
 /// Why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +74,11 @@ pub struct Scenario {
     pub addressing: Addressing,
     /// How many bootnodes there are, if not as many as the size of the network calls for.
     pub bootnodes: Option<u32>,
+    /// The congestion control of connections with `loss`, unless a node chooses its own. Default: this machine's.
+    pub congestion_control: Option<String>,
+    /// For how long a time the chain's roots are worked out before the run. See [`Self::last_root_ahead`].
+    #[serde(with = "humantime_serde")]
+    pub roots_ahead: Option<Duration>,
     /// The first state.
     pub state: State,
     /// How the state changes.
@@ -92,6 +105,8 @@ impl Default for Scenario {
             client_reads: true,
             addressing: Addressing::Subnets,
             bootnodes: None,
+            congestion_control: None,
+            roots_ahead: None,
             state: State::default(),
             chain: Chain::default(),
             node: Node::default(),
@@ -118,6 +133,8 @@ impl Scenario {
             Error::Key { key: error.path().to_string(), why: error.inner().message().into() }
         })?;
         scenario.check()?;
+        let missed = scenario.joiners.iter().map(|group| scenario.missed_blocks(group));
+        scenario.chain.missed_blocks = missed.max().unwrap_or(0);
         scenario.state = limits::scaled(&scenario.state, scale)?;
         Ok(scenario)
     }
@@ -130,6 +147,28 @@ impl Scenario {
     /// Its state at block zero.
     pub fn model(&self) -> Model {
         Model::new(Genesis::new(self.seed, &self.state), &self.chain)
+    }
+
+    /// The number of the block that the peers have at the start. It is zero unless the state is aged, or a backup
+    /// has missed changes.
+    pub fn past_blocks(&self) -> u64 {
+        u64::from(self.state.ageing_blocks()) + u64::from(self.chain.missed_blocks)
+    }
+
+    /// The number of the last block whose root is worked out before the run, if any of the run's is. Unless
+    /// `roots_ahead` is set, a heavy chain has that done for the whole run, and any other not at all.
+    pub fn last_root_ahead(&self) -> Option<u64> {
+        let Chain { root_interval, changes_per_root, .. } = self.chain;
+        let rate = f64::from(changes_per_root) * 1e3 / root_interval.as_millis() as f64;
+        let whole_run = self.timeout.saturating_add(self.linger).saturating_add(RUN_MARGIN);
+        let time = self.roots_ahead.or((rate >= HEAVY_CHANGES_PER_SECOND).then_some(whole_run))?;
+        let roots = time.div_duration_f64(root_interval) as u32;
+        (roots > 0).then(|| self.past_blocks() + u64::from(roots))
+    }
+
+    /// How many of the past blocks the backups of `group` lack. The chain makes one more before the clock starts.
+    pub fn missed_blocks(&self, group: &Joiners) -> u32 {
+        group.missed_changes.div_ceil(self.chain.changes_per_root.max(1)).saturating_sub(1)
     }
 
     /// Makes a store in `dir` that holds its first state. `progress` is told how many leaves are done.

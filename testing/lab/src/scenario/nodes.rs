@@ -8,7 +8,7 @@ use larkspur_adversary::gang::Strategy;
 use serde::{Deserialize, Serialize};
 
 use super::units::{self, Rate};
-use super::{Behaviour, Moment};
+use super::{Behaviour, Moment, Volume};
 
 /// The target by which a fault names the chain process. No group may have this name.
 pub const CHAIN: &str = "chain";
@@ -71,6 +71,15 @@ pub struct Peers {
     pub reachable: bool,
     /// The node's program, if not the lab's own build.
     pub program: Option<PathBuf>,
+    /// How many cores each may use, if not all.
+    pub cores: Option<u32>,
+    /// The volume that each has to itself.
+    pub disk: Option<Volume>,
+    /// All the memory that each may use, with its page cache.
+    #[serde(deserialize_with = "units::some_size")]
+    pub memory: Option<u64>,
+    /// The share of its packets that is lost, each way. With this its connections are real TCP.
+    pub loss: Option<f64>,
     /// What a `gang` does, if not what the lab's gangs usually do.
     pub strategy: Option<Strategy>,
     /// More flags for `larkspur run`.
@@ -92,6 +101,10 @@ impl Default for Peers {
             site: None,
             reachable: true,
             program: None,
+            cores: None,
+            disk: None,
+            memory: None,
+            loss: None,
             strategy: None,
             args: Vec::new(),
         }
@@ -124,8 +137,20 @@ pub struct Joiners {
     pub cores: Option<u32>,
     /// How fast each can write.
     pub disk_rate: Option<Rate>,
+    /// The volume that each has to itself.
+    pub disk: Option<Volume>,
+    /// All the memory that each may use, with its page cache.
+    #[serde(deserialize_with = "units::some_size")]
+    pub memory: Option<u64>,
+    /// The share of its packets that is lost, each way. With this its connections are real TCP.
+    pub loss: Option<f64>,
+    /// The round trip to each.
+    #[serde(with = "humantime_serde")]
+    pub rtt: Duration,
     /// Whether each starts with the first state on its disk, and not with an empty one.
     pub from_backup: bool,
+    /// How many changes that backup is behind when the clock starts.
+    pub missed_changes: u32,
     /// Whether each stays in the network once it is synced.
     pub stays: bool,
     /// The name of the site that they are in, if any.
@@ -154,7 +179,12 @@ impl Default for Joiners {
             max_peers: 50,
             cores: None,
             disk_rate: None,
+            disk: None,
+            memory: None,
+            loss: None,
+            rtt: Duration::ZERO,
             from_backup: false,
+            missed_changes: 0,
             stays: true,
             site: None,
             reachable: true,

@@ -24,6 +24,7 @@ pub(super) fn plan(
         let why = format!("at most {MAX_MACHINES} nodes are simulated");
         return Err(Error::Key { key: "count".into(), why });
     }
+    scenario.refuse_real_machines()?;
     if scenario.node.fresh_intervals.is_some() {
         return Err(unsupported("node.fresh_intervals"));
     }
@@ -69,7 +70,7 @@ fn machine(
         access: Access { uplink: shape.uplink, downlink: shape.downlink },
         site: shape.site,
         round_trip: shape.rtt,
-        cores: options.cores,
+        cores: member.hardware().cores.map_or(options.cores, f64::from),
         checkpoint_bytes: scenario.node.checkpoint_bytes,
         checkpoint_interval: scenario.node.checkpoint_interval,
         ..Machine::default()

@@ -1,11 +1,14 @@
 //! Nodes started by hand, on the network that `up` keeps.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use larkspur_chain::Network;
+use larkspur_net::{Contact, random_key};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -18,7 +21,7 @@ fn larkspur(folder: &Path, line: &str) -> Command {
 }
 
 /// Starts a node, and returns it with its status once it is synced.
-fn join(folder: &Path, flags: &str) -> (Started, Value) {
+pub(crate) fn join(folder: &Path, flags: &str) -> (Started, Value) {
     // An address of its own, so that no other test can take the ports meanwhile.
     let ip = Ipv4Addr::new(127, 0, rand::random_range(2..255), rand::random_range(1..255));
     let [listen, http] =
@@ -53,4 +56,23 @@ fn the_network_file_is_enough_to_join_and_a_node_that_joined_can_be_the_only_sou
     assert!(larkspur(folder, "verify --datadir second").status().unwrap().success());
     assert!(up.stop(Signal::INT).success());
     assert!(!folder.join("net").exists());
+}
+
+#[test]
+fn a_peer_that_dials_a_program_started_by_hand_does_so_over_its_link() {
+    let (_room, folder) = (room(), tempfile::tempdir().unwrap());
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let outsider = Contact::new(random_key().public_key(), listener.local_addr().unwrap());
+    let peers = format!("peers = [{{ rtt = '600ms', args = ['--peer', '{outsider}'] }}]");
+    fs::write(folder.path().join("far.toml"), format!("state = {{ accounts = 10 }}\n{peers}"))
+        .unwrap();
+    let _up = Started::new(&mut lab(folder.path(), "up", "far.toml", "--dir net"));
+
+    // The peer hangs up on a wrong answer to its greeting, and that takes a round trip to show.
+    let (mut call, _) = listener.accept().unwrap();
+    call.read_exact(&mut [0; 100]).unwrap();
+    let began = Instant::now();
+    call.write_all(&[[0, 200].as_slice(), &[7; 200]].concat()).unwrap();
+    call.read_to_end(&mut Vec::new()).ok();
+    assert!(began.elapsed() >= Duration::from_millis(600), "{:?}", began.elapsed());
 }

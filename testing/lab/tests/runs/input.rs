@@ -27,6 +27,7 @@ fn bad_input_is_named_before_anything_starts() {
         ("run", "", &format!("{fleet} --index 2"), "--index"),
         ("simulate", "faults = [{ at = '1s', target = 'good', do = 'bit-rot' }]", "", "faults[0]"),
         ("simulate", "joiners = [{ args = ['--faster'] }]", "", "--faster"),
+        ("simulate", "joiners = [{ loss = 0.01 }]", "", "joiners[0].loss"),
         ("simulate", "", "--shrink 0", "--shrink"),
         ("simulate", "", "--follow nobody", "--follow"),
         ("simulate", "", "--seeds 1", "--seeds"),

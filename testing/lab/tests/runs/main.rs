@@ -5,6 +5,7 @@ mod input;
 mod lab;
 mod machines;
 mod programs;
+mod real_machines;
 mod scenarios;
 mod simulated;
 mod traces;

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::lab::{json, lab, room, scenario};
 
 /// Runs a scenario, and returns its report if the lab exits with `code`.
-fn run(name: &str, flags: &str, code: i32) -> Value {
+pub(crate) fn run(name: &str, flags: &str, code: i32) -> Value {
     run_file(&scenario(name), flags, code)
 }
 
@@ -23,7 +23,7 @@ fn run_file(file: &Path, flags: &str, code: i32) -> Value {
     json(folder.path().join("report.json")).unwrap()
 }
 
-fn pass(name: &str) -> Value {
+pub(crate) fn pass(name: &str) -> Value {
     pass_file(&scenario(name))
 }
 
@@ -42,7 +42,7 @@ fn pass_file(file: &Path) -> Value {
     report
 }
 
-fn number(value: &Value) -> f64 {
+pub(crate) fn number(value: &Value) -> f64 {
     value.as_f64().unwrap()
 }
 

@@ -14,7 +14,7 @@ fn is_in_use(folder: &Path) -> bool {
     lines.any(|line| String::from_utf8_lossy(&line).contains(folder.to_str().unwrap()))
 }
 
-fn is_clean(folder: &Path) -> bool {
+pub(crate) fn is_clean(folder: &Path) -> bool {
     folder.read_dir().unwrap().next().is_none() && !is_in_use(folder)
 }
 

@@ -1,4 +1,4 @@
-//! Memory that the lab and its relay processes share, as atomic words.
+//! Memory that the lab and its other processes share, as atomic words.
 
 use std::fs::File;
 use std::ops::Deref;
@@ -10,25 +10,25 @@ use std::{io, process, ptr, slice};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 /// Words that begin as zero. A page that is never touched takes no memory.
-pub(super) struct SharedWords {
+pub(crate) struct SharedWords {
     /// It is lent out only for as long as `self` is.
     words: &'static [AtomicU64],
     file: File,
 }
 
 impl SharedWords {
-    pub(super) fn new(count: usize) -> io::Result<Self> {
-        let file = File::from(memfd_create("links", MemfdFlags::CLOEXEC)?);
+    pub(crate) fn new(count: usize) -> io::Result<Self> {
+        let file = File::from(memfd_create("words", MemfdFlags::CLOEXEC)?);
         file.set_len((count * size_of::<AtomicU64>()) as u64)?;
         Self::map(file)
     }
 
     /// The words of another process, by their [`Self::path`].
-    pub(super) fn open(path: &Path) -> io::Result<Self> {
+    pub(crate) fn open(path: &Path) -> io::Result<Self> {
         Self::map(File::options().read(true).write(true).open(path)?)
     }
 
-    pub(super) fn path(&self) -> PathBuf {
+    pub(crate) fn path(&self) -> PathBuf {
         format!("/proc/{}/fd/{}", process::id(), self.file.as_raw_fd()).into()
     }
 
