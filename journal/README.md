@@ -245,6 +245,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Eight nodes to a machine, at the full state and rate of change](eight-nodes-to-a-machine.md)
 - [The lab leaves nothing behind, even when it is killed](lab-leaves-nothing.md)
 - [The lab runs 300 nodes: relay processes on shared timetables, and no fork](lab-300-nodes.md)
+- [Real machines in the lab: a volume by FUSE, packets by TUN, and a chain with a past](real-machines-in-the-lab.md)
 - [The bound for joiners that start apart, and the first state of another build](lab-bound-and-builds.md)
 
 ### Measuring
