@@ -28,6 +28,9 @@ const FRESH_INTERVALS: u32 = u32::MAX;
 /// A build that has verified nothing more for this long never will.
 const STUCK_MS: u64 = 120_000;
 
+/// The folders of the node that is given a store, and of one that fetches it from that node.
+const NAMES: [&str; 2] = ["giver", "taker"];
+
 /// A folder in which nodes prepare stores before a run. They are known by their numbers.
 pub(super) struct Workshop<'a> {
     folder: &'a Path,
@@ -42,11 +45,11 @@ impl<'a> Workshop<'a> {
     }
 
     pub(super) fn datadir(&self, node: usize) -> DataDir {
-        DataDir::from(self.folder.join(node.to_string()))
+        DataDir::from(self.folder.join(NAMES[node]))
     }
 
     fn log(&self, node: usize) -> PathBuf {
-        self.folder.join(format!("{node}.log"))
+        self.datadir(node).path().with_extension("log")
     }
 
     /// Has a node begin with a clone of `store`, and says how it will be reached.
