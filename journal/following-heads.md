@@ -46,6 +46,11 @@ It plays 100 seeds of 300 s in about 10 s, with about 18,700 heads.
 
 The tests on real processes found two more. A failed check of the chain id was repeated for ever with no poll between. And a slow link was not reported while the only source's call hung.
 
+With the floor's check, the hashing of ancestors, or the order by date taken out, the simulation fails at seeds 0, 0 and 12. Seeds 100 to 1,099 pass, with 201,833 heads.
+
+A folder in which release 0.3.0 had given block 4 as `finalized` refused a branch from block 2 at its first poll. It then linked 7,200 missed blocks, a day of mainnet,
+in 27.8 s and 7,201 calls, from a made-up source that took 50 ms for each. The next start, five blocks later, took 0.7 s and 54 calls. That is one run each.
+
 ## What is left
 
 - An orphan that is newer than the head is `latest` until the next block. Release 0.3.0 caught some of those by asking three more times.
