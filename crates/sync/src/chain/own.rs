@@ -40,6 +40,7 @@ impl Chain {
             self.known.validators.forget_two_chains();
             self.known.equivocations = Equivocations::default();
             self.unannounced.clear();
+            self.saved_blocks.clear();
         }
         self.resume_links(resume);
         self.recover_handovers(&resume.handovers);
@@ -52,7 +53,7 @@ impl Chain {
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
         self.restore_own_headers();
-        for saved in next_blocks {
+        for saved in next_blocks.iter().filter(|_| !is_given_up) {
             self.restore_block(saved.clone());
         }
         self.restore_lost_blocks(next_blocks);

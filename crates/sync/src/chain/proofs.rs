@@ -7,7 +7,7 @@
 //! A proof that stops this node's reads is shown to every peer, whenever that connects, and a proof
 //! that a peer shows counts however old its headers are. A header that is dated in the future is not trusted as one yet.
 
-use larkspur_chain::{BlockRef, Equivocation, Header, Relation, TrustedHeader};
+use larkspur_chain::{Equivocation, Header, Relation, TrustedHeader};
 
 use super::Chain;
 
@@ -75,10 +75,9 @@ impl Chain {
         let ends_our_epoch = header.is_handover()
             && header.epoch == validators.newest_epoch()
             && head.is_some_and(|head| header.number < head.number);
-        let block = BlockRef { number: header.number, hash: header.hash() };
         let is_below_window = header.number < self.headers().oldest_number();
         let conflicts_with = |anchor: &TrustedHeader| {
-            self.known.relate_to(block, anchor, anchor.hash()) == Relation::Conflict
+            self.known.relate_to(header.block_ref(), anchor, anchor.hash()) == Relation::Conflict
         };
         ends_our_epoch
             || self.is_above_top(header)

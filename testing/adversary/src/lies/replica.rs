@@ -112,7 +112,11 @@ impl Replica {
         // Under the real hash, so that the store sees the next header build on it, and keeps it.
         let held =
             if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
-        self.store.commit(prepared, held)?;
+        if self.store.head().is_some_and(|head| head.number >= held.number) {
+            self.store.replace_head(prepared, held)?;
+        } else {
+            self.store.commit(prepared, held)?;
+        }
         self.hear(header);
         if blocks.len() > 1 {
             self.recent.clear();
