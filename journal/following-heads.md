@@ -53,6 +53,7 @@ in 27.8 s and 7,201 calls, from a made-up source that took 50 ms for each. The n
 
 ## What is left
 
+- The code grew. Heads, tags, forks and probes had 1,679 lines, and their replacement has 2,408, with several sources, the floor and `network from-source`. The aim was fewer.
 - An orphan that is newer than the head is `latest` until the next block. Release 0.3.0 caught some of those by asking three more times.
 - Without a floor, a balancer's backend of another chain can give the head, if another backend gives the chain id. That takes a start, or every poll for a root interval.
   The first version took any such head at once, and lost the held roots each time. Waiting until the source stops naming our head applies only once peers have served our chain's state, or a foreign first head could never be left.
