@@ -48,7 +48,15 @@ With the word in force, a connected witness is still asked and waited for once. 
 - A new network whose only named peer is an empty node of 0.1.0 needs the operator's word for block 1.
 - A [large code](bugs/blocks/large-code-holds-up-a-vote.md) still holds up the answer. Nothing here changes that.
 
-ROUND
+A validator's round, in milliseconds: 200 blocks in a row by `block --key` and `submit`, on a node that names one follower, over loopback. The versions ran alternately on three cores of a machine under heavy load.
+
+| run | `block`, median: 0.3.0 | now | `submit`, median: 0.3.0 | now | `submit`, p99: 0.3.0 | now |
+|---|---|---|---|---|---|---|
+| 1 | 35 | 16 | 44 | 20 | 160 | 74 |
+| 2 | 24 | 26 | 28 | 31 | 117 | 107 |
+| 3 | 25 | 19 | 27 | 23 | 103 | 116 |
+
+The load moves these figures more than the rules do, so they show no cost and no gain. A link with a delay was not measured.
 
 With a real node of each release as the only peer, 30 blocks in a row were confirmed, and so was the next after both nodes had restarted on a stale chain. Nobody was counted as a liar.
 
@@ -64,5 +72,8 @@ With a real node of each release as the only peer, 30 blocks in a row were confi
 | `a_released_peer_that_connects_before_its_store_is_open_counts_afterwards` | The peer is now a named one. A stranger of that kind no longer counts. |
 | `the_operators_word_counts_at_one_start_…`, `a_saved_handover_does_not_spend_the_operators_word` | The note that spent the flag is gone. Replaced by tests that a pause, a restart, a new file, an answer and a later header each end the word. |
 | `known_issue_` tests of a rolled-back folder and of a released peer in repair | They assert the right result now. |
-| `known_issue_` tests of a node whose peers are all down, and of a follower that has only the header | Ordinary tests: P37 yields to P123. |
+| `known_issue_` tests of a node whose peers are all down, of a follower that has only the header, and of a witness that takes 6 s to answer | Ordinary tests: P37 yields to P123. |
 | the outside check, where a relay keeps the only peer from hearing of the node's blocks | The check gives the word first, but only while the node says that it has a witness and that relay is up. In just that state 0.3.0 confirmed on the peer's answer. `spreading` gives the word after it has cut the link. |
+| `no-room-heard` | Its relay hid the returning peer's blocks and root, so that peer passed for an empty one. It now shows them, and the story gives no word. |
+| `upgrade-healing`, `upgrade-heard` | The first refusal may also be that the node is behind. With no peer, the story hands over the headers too. |
+| a tester's script in which a follower went on after its only peer had stopped | A copy that gives the word does not show its bug. |

@@ -6,7 +6,7 @@ The record beside a key was the last guard against signing a number twice, and i
 
 - A missing record counted as "has signed nothing". A key that was copied without it signed a second block 2 with no warning, and a restored node confirmed that block.
 - A key from a pipe had no record, and one in a read-only folder signed with a warning.
-- Each epoch counted by itself. A key that had [missed a handover](bugs/blocks/key-missed-a-handover.md) signed an earlier number. A key that had signed a handover at 10 and block 11 after it also signed block 11 of the old epoch, on top of a rival block 10.
+- Each epoch counted by itself. A key that had [missed a handover](bugs/blocks/key-missed-a-handover.md) signed an earlier number. A key that had signed a handover at 10 and block 11 after it also signed block 11 of the old epoch, on top of a rival block 10. That was found by reading, and real nodes of 0.3.0 then showed it.
 
 ## The rule
 
@@ -42,11 +42,11 @@ The note of the last block's date was meant to go. It stays for `block` without 
 | `a_second_draft_of_a_handover_does_not_make_a_key_forget_the_next_epoch` | No second draft can be signed now. Replaced by `a_key_signs_no_rival_of_its_handover_nor_a_block_on_top_of_such_a_rival`. |
 | `known_issue_a_key_that_missed_a_handover_…` | It asserts the refusal. |
 | `known_issue_a_failed_round_is_replaced_without_a_person` | Renamed, with the same assertions: a person's word is the rule. |
-| a tester's script with two chunk lists across a restart | It signs one number under two files. A copy that gives `--sign-below` does not show its bug. |
+| two testers' scripts: two chunk lists across a restart, and a restart from a node in a heal | Each signs below a restart. Copies that give `--sign-below` do not show their bugs. |
 
 ## Older bugs whose scripts no longer run
 
-Twenty scripts for fixed bugs can no longer stage their fault, most because a key refuses to sign twice. These tests stage the same faults. The traps and the outside check sign with a test key directly, and the tests in `cli/` give the key a new record.
+Twenty scripts for fixed bugs can no longer stage their fault, most because a key refuses to sign twice. These tests stage the same faults. Most were there already. The traps and the outside check sign with a test key directly, and the tests in `cli/` give the key a new record.
 
 | what the script did | test |
 |---|---|

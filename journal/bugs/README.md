@@ -10,7 +10,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md) | `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete` |
-| [A slow witness is taken for a cut](../asking-before-voting.md#before-the-write-and-not-beside-it) | `known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer` |
 | [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
 | [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |

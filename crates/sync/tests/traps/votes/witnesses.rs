@@ -233,9 +233,9 @@ fn below_a_saved_handover() -> (Joiner, Chain) {
     (joiner, chain)
 }
 
-/// That looks just like a cut. The block is confirmed when it is sent again.
+/// Until the answer comes, that looks just like a cut.
 #[test]
-fn known_issue_a_block_is_confirmed_though_the_only_witness_takes_six_seconds_to_answer() {
+fn a_block_whose_only_witness_takes_six_seconds_to_answer_is_confirmed_when_it_is_sent_again() {
     let (mut joiner, chain) = back_at_block_1(1);
     meet(&mut joiner, &chain, &chain.headers[1]);
     assert!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]).is_err());
