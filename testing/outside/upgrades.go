@@ -238,9 +238,11 @@ func (t *trial) keepsHead() {
 
 func leaveToCommands(l *link) {
 	n := l.joiner
-	// From 0.3.0 on, a folder says whether its node was given peers.
+	// From 0.3.0 on, a folder says whether its node was given peers. This node has one for its last run alone.
+	flags := n.flags
 	l.oneWay(n).isDown.Store(true)
 	n.restart()
+	n.flags = flags
 	n.until("kept", "it has its last block", func(s status) bool { return number(s) == l.chain.head().Number })
 	n.crashAtRandom()
 	before := contents(n.folder())
