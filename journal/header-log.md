@@ -64,7 +64,6 @@ The last row is from three runs on a machine that was busy with other work. Most
 | `known_issue_a_confirmed_block_is_confirmed_again_after_a_heal_over_headers_that_no_peer_shows`, and `…_if_a_peer_has_the_headers_between` | Replaced by `…_after_a_heal_and_a_crash_without_any_peer`. | The node has the headers itself. Both expected -32020 in some case, and the new test expects success with no peer. |
 | The simulator's bound on the folder | It leaves the header log out, and bounds that at two sectors for each 50 blocks. | P53 now has the header log on top. |
 | The adversary's lists of misbehaviours | They have "altered headers", and a tenth kind of flood. | The new request. |
-| Tests of message codes and of `admin_peers` | They name `lark/3` and its 64 ids. | It is the newest version. |
+| Tests of message codes, of framing and of `admin_peers` | They name `lark/3` and its 64 ids, and `lark/4` as the unknown version. | It is the newest version. |
 | The outside check's relays and taps | They speak `lark/3` between two new nodes, and as before beside a released one. A relay drops the messages of `lark/2`. A link that withholds state and blocks lets headers pass. | A node that comes back needs the headers. |
 | `upgrade-read` | The older node is given a peer for its last run. | A folder of 0.3.0 says that it had none, and `block` then rightly signs. |
-| `upgrade-healing`, `upgrade-heard` | The refusal may also be "this node is behind", and the peer then returns in both. | 0.3.0 saves the highest header, and no operator's word overrides that. |

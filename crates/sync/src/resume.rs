@@ -1,7 +1,7 @@
 //! What the engine is told of a store that has just been opened.
 
 use alloy_primitives::B256;
-use larkspur_chain::{BlockRef, Header, SignedHeader, TrustedHeader};
+use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 use larkspur_store::{
     ChainNotes, Debt, Gaps, OldBlocks, Proofs, Result, SavedBlock, Store, Submitted,
 };
@@ -27,7 +27,7 @@ pub struct Resume {
     pub(crate) old_blocks: OldBlocks,
     /// The newest headers of the header log that lead to the base, oldest first, and the oldest root that is held.
     pub(crate) logged_headers: Vec<Header>,
-    pub(crate) oldest_held: Option<BlockRef>,
+    pub(crate) oldest_held: Option<TrustedHeader>,
     /// The headers of all saved blocks that are handovers.
     pub(crate) handovers: Vec<SignedHeader>,
     /// See [`Store::lost_base`].
@@ -68,7 +68,7 @@ impl Resume {
             saved_blocks,
             applied_blocks,
             logged_headers: store.base().map(logged).unwrap_or_default(),
-            oldest_held: store.reader().held().first().map(TrustedHeader::block_ref),
+            oldest_held: store.reader().held().into_iter().next(),
             old_blocks,
             handovers: store.saved_handovers()?,
             lost,

@@ -115,7 +115,8 @@ impl Chain {
         self.links.logging.on_opened();
         if let Some(base) = resume.held.position.base().filter(|base| base.is_signed()) {
             self.add_links(&resume.logged_headers, base.block_ref());
-            self.links.unlogged_from = self.links.unlogged_from.or(resume.oldest_held);
+            let oldest_held = resume.oldest_held.as_ref().map(TrustedHeader::block_ref);
+            self.links.unlogged_from = self.links.unlogged_from.or(oldest_held);
         }
     }
 
