@@ -161,6 +161,12 @@ func TestADamagedPageIsRepairedFromPeersWithOnlySnap2(tt *testing.T) {
 		contents[len(contents)*tenths/10] ^= 0x10
 	}
 	t.check(os.WriteFile(logs[0], contents, 0o644))
+	// Otherwise the node would mend the pages by itself.
+	parity, err := filepath.Glob(logs[0] + ".parity*")
+	t.check(err)
+	for _, path := range parity {
+		t.check(os.Remove(path))
+	}
 
 	node = t.startNode(config)
 	t.sameAnswers(node, chain, head)

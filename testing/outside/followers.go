@@ -32,6 +32,10 @@ var (
 	nearEnd  = fileDamage{"a bad sector near the end of the log", func(n *node) { zeroSectors(n.newest("*.log"), 1+rand.N[int64](2), 1) }, false}
 	lostLog  = fileDamage{"the loss of the log's last file", func(n *node) { remove(n.newest("*.log")) }, false}
 
+	// These two leave the parity as it is.
+	lastSector    = fileDamage{"one bad sector at the end of the log", func(n *node) { zeroOnlySectors(n.newest("*.log"), 0, 1) }, true}
+	sectorOfEvery = fileDamage{"one bad sector in each file of the log", toEach("*.log", zeroOneSector), true}
+
 	endOfBlocks = fileDamage{"bad sectors at the end of the block log", toEach("blocks.*", func(path string) { zeroSectors(path, 0, 2) }), true}
 	amongBlocks = fileDamage{"a bad sector in the block log", toEach("blocks.*", func(path string) { zeroSectors(path, 1+rand.N[int64](3), 1) }), true}
 	lostBlocks  = fileDamage{"a lost block log", toEach("blocks.*", remove), true}
@@ -48,6 +52,7 @@ func followers() []story {
 	}
 	return slices.Concat(
 		followed("log", endOfLog, nearEnd, lostLog),
+		followed("parity", lastSector.with(lostBlocks), sectorOfEvery, sectorOfEvery.with(lostBlocks)),
 		followed("blocks", endOfBlocks, endOfLog.with(amongBlocks).needsPeer(), endOfLog.with(lostBlocks).needsPeer()),
 		followed("mark", badMark, endOfLog.with(badMark), endOfLog.with(lostMark)),
 		bothWays("follower-index", slowInterval, func(t *trial) {
@@ -84,8 +89,13 @@ func usedSectors(path string) int64 {
 	return int64(len(bytes.TrimRight(must(os.ReadFile(path)), "\x00"))+sectorBytes-1) / sectorBytes
 }
 
-// zeroSectors wipes `count` sectors, which end `spared` before the last that is used does.
+// zeroSectors wipes `count` sectors, which end `spared` before the last that is used does, and the file's parity.
 func zeroSectors(path string, spared, count int64) {
+	loseParity(path)
+	zeroOnlySectors(path, spared, count)
+}
+
+func zeroOnlySectors(path string, spared, count int64) {
 	end := max(1, usedSectors(path)-spared)
 	from, until := max(0, end-count)*sectorBytes, min(end*sectorBytes, size(path))
 	file := must(os.OpenFile(path, os.O_WRONLY, 0))
@@ -94,6 +104,8 @@ func zeroSectors(path string, spared, count int64) {
 }
 
 func zeroAnySector(path string) { zeroSectors(path, rand.N(usedSectors(path)), 1) }
+
+func zeroOneSector(path string) { zeroOnlySectors(path, rand.N(usedSectors(path)), 1) }
 
 func newFollower(t *trial) *follower {
 	f := &follower{trial: t, source: newNode(t.chain, t.name+"-source")}

@@ -269,7 +269,15 @@ func (n *node) rot(patterns ...string) {
 	}
 }
 
+// loseParity removes the parity of a store's file, so that harm to that file is more than the node can mend by itself.
+func loseParity(path string) {
+	for _, parity := range must(filepath.Glob(path + ".parity*")) {
+		os.Remove(parity)
+	}
+}
+
 func rotAt(path string, offset int64) {
+	loseParity(path)
 	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
 		file.WriteAt(noise(4), offset)
 		file.Close()

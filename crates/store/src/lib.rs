@@ -59,11 +59,11 @@ pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
-pub use files::mapped_buffer_bytes;
 pub use files::{
     Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
     is_store_folder, read_either_way,
 };
+pub use files::{Parity, mapped_buffer_bytes, mended_sectors};
 pub use gaps::Gaps;
 pub use header_log::HEADER_FILE_NUMBERS;
 pub use import::Import;
@@ -74,4 +74,5 @@ pub use position::{NextBlock, Position, Progress};
 pub use proof_log::{EarlierPivot, Proofs};
 pub use read::{Cursor, OldBlocks, Reach, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
+pub use scrub::ParityCheck;
 pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};

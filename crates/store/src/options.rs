@@ -151,6 +151,18 @@ impl Options {
         self.page_bytes.min(4 << 10)
     }
 
+    /// The same for parity, whose code takes an even number of bytes. Each file has at least two sectors of parity, so a
+    /// store whose files have under 32 sectors is a model of a smaller disk too.
+    pub fn parity_sector_bytes(&self) -> usize {
+        let bytes = (self.file_bytes / 32).min(self.sector_bytes() as u64) as usize;
+        bytes.max(128).next_multiple_of(2)
+    }
+
+    /// The room that so many bytes of the log take with their parity.
+    pub(crate) fn with_parity(&self, bytes: u64) -> u64 {
+        bytes.saturating_add(crate::files::parity_bytes(bytes, self.parity_sector_bytes()))
+    }
+
     /// The size up to which a storage tree lies inline. All of such a tree is rehashed when one of
     /// its slots changes, and any larger one takes about 150 bytes of index.
     pub(crate) fn inline_limit(&self) -> usize {

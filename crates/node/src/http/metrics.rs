@@ -1,7 +1,7 @@
 //! A report in Prometheus's format.
 //!
 //! Every scrape is made afresh from one [`Report`], so metrics cannot disagree with `/status`.
-//! Only JSON-RPC calls are counted elsewhere. What is unknown is left out, not zero.
+//! Only JSON-RPC calls and mended sectors are counted elsewhere. What is unknown is left out, not zero.
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -179,6 +179,11 @@ fn counters(report: &Report) -> Vec<(Opts, f64)> {
         ("pivots_total", "Roots that ranges were verified against.", progress.pivots as f64),
         ("checkpoints_total", "Times that progress was synced to disk.", status.checkpoints as f64),
         ("disk_wait_seconds_total", "Time requests waited for the disk.", status.disk_wait_seconds),
+        (
+            "mended_sectors_total",
+            "Bad sectors of the store that parity has mended.",
+            larkspur_store::mended_sectors() as f64,
+        ),
         ("served_bytes_total", "State and blocks sent to peers.", status.served_bytes as f64),
         (
             "from_joiners_bytes_total",

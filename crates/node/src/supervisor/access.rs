@@ -209,8 +209,10 @@ impl Access {
     /// Reads every file, to find rot in data that nobody asks for. `go_on` may wait.
     pub fn scrub(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
+            reader.make_parity(&go_on)?;
             if reader.scrub(&go_on)? {
                 rehearse_opening(reader, &go_on)?;
+                reader.scrub_parity(&go_on)?;
             }
             Ok(None)
         });

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::RUN;
 use crate::common::{self, USER};
-use crate::harness::{Place, Running, wait_until};
+use crate::harness::{Place, Running, lose_parity, wait_until};
 
 /// A place whose folder `data` is whole at block 0, a peer that is too, and the line that runs a
 /// node on that folder with that peer.
@@ -194,6 +194,7 @@ fn assert_tells_the_node_of_a_damaged_page(line: &str) {
     let node = place.start(RUN);
     node.wait_until("its store is open", |status| status["number"] == 0);
     let log = place.path("data/state/00000001.log");
+    lose_parity(&log);
     let key = keccak256(USER);
     let at = fs::read(&log).unwrap().windows(16).rposition(|it| it == &key[16..]).unwrap();
     fs::File::options().write(true).open(log).unwrap().write_all_at(&[0; 16], at as u64).unwrap();

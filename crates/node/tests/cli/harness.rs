@@ -69,14 +69,20 @@ impl Place {
         self.output(&self.go_on_line(datadir, number));
     }
 
-    /// Flips one bit in the largest file of pages under `name`.
+    /// Flips one bit in the largest file of pages under `name`, and removes that file's parity.
     pub(crate) fn flip_a_bit(&self, name: &str) {
+        lose_parity(&self.flip_a_bit_under_parity(name));
+    }
+
+    /// Flips one bit in the largest file of pages under `name`, and returns that file.
+    pub(crate) fn flip_a_bit_under_parity(&self, name: &str) -> PathBuf {
         let mut logs = files(&self.path(name));
         logs.retain(|path, _| path.extension() == Some("log".as_ref()));
         let (path, mut bytes) = logs.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
-        fs::write(path, bytes).unwrap();
+        fs::write(&path, bytes).unwrap();
+        path
     }
 
     /// `larkspur` with the words of `line`. Of those, `NAME=value` goes to the environment.
@@ -333,4 +339,11 @@ pub(crate) fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 pub(crate) fn skip(needs: &str) {
     // Straight to the terminal, since a passing test's output is hidden.
     std::io::stderr().write_all(format!("SKIPPED, as it needs {needs}\n").as_bytes()).unwrap();
+}
+
+/// Removes the parity of a store's file, so that harm to that file reaches the store's recovery.
+pub(crate) fn lose_parity(file: &Path) {
+    for extension in ["parity", "parity.a", "parity.b", "parity.next"] {
+        fs::remove_file(file.with_added_extension(extension)).ok();
+    }
 }

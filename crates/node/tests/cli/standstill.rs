@@ -23,8 +23,11 @@ fn stale_store(place: &Place, dir: &str, keys: &[B256]) -> Store {
 /// Flips a bit of `key` wherever the log in `dir` has it.
 fn spoil(place: &Place, dir: &str, key: &B256) {
     for (path, mut bytes) in files(&place.path(dir)) {
-        if let Some(at) = bytes.windows(16).rposition(|it| it == &key[16..]) {
+        if path.exists()
+            && let Some(at) = bytes.windows(16).rposition(|it| it == &key[16..])
+        {
             bytes[at] ^= 1;
+            crate::harness::lose_parity(&path);
             fs::write(path, bytes).unwrap();
         }
     }

@@ -85,7 +85,7 @@ impl World {
         self.apply(Block { accounts: codes.iter().map(account).collect(), codes });
     }
 
-    /// Flips a bit wherever its files have `bytes`.
+    /// Flips a bit wherever its files have `bytes`, and removes the parity that would mend that.
     pub(crate) fn damage(&self, bytes: &[u8]) {
         for entry in std::fs::read_dir(self.dir.path()).unwrap() {
             let path = entry.unwrap().path();
@@ -95,6 +95,8 @@ impl World {
                     file[at] ^= 1;
                     std::fs::write(path, file).unwrap();
                 }
+            } else if path.to_string_lossy().contains(".log.parity") {
+                std::fs::remove_file(path).unwrap();
             }
         }
     }

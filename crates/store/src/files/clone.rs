@@ -1,22 +1,18 @@
 //! Cloning a store by hard links, while it is in use.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use super::folder::{Folder, Name};
+use super::folder::Name;
 use super::log::Log;
 use super::mark::MarkFile;
-use super::system::File;
+use super::protect::RecordFile;
 use crate::Result;
-
-/// How much is copied at a time.
-const COPY_BYTES: u64 = 1 << 20;
 
 impl Log {
     /// Makes a durable store in the new folder `dir`, with every write that has returned.
     ///
     /// The last file may still grow, so it is copied. So is any file that cannot be linked.
-    /// Nothing is checked: the clone is damaged where the store is.
+    /// Each file comes with its parity, or gets new parity. Otherwise the clone is damaged where the store is.
     pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
         let _names = self.lock_names();
         self.sync()?;
@@ -38,29 +34,25 @@ impl Log {
         let older =
             files.range(..end.file).map(|(number, file)| (Name::Log(*number), file.clone()));
         for (name, file) in older.chain(snapshots) {
+            let source = RecordFile { name, file: &file, salt: self.salt(), len: file.size()? };
             if !self.folder().link(name, &clone, name) {
-                self.folder().copy(&file, file.size()?, &*clone.create(name)?)?;
+                self.folder().copy(source, &clone, name)?;
+                continue;
+            }
+            clone.link_parity(&*file, name);
+            if let Some(file) = &clone.open(name)?
+                && clone.protected_bytes(file)?.is_none()
+            {
+                clone.protect(RecordFile { file, ..source })?;
             }
         }
-        if let Some(last) = files.get(&end.file) {
-            self.folder().copy(last, end.offset.into(), &*clone.create(Name::Log(end.file))?)?;
+        if let Some(file) = files.get(&end.file) {
+            let name = Name::Log(end.file);
+            let source = RecordFile { name, file, salt: self.salt(), len: end.offset.into() };
+            self.folder().copy(source, &clone, name)?;
         }
         // A link is as durable as its source, which may be a copy that nobody has synced.
         clone.sync_files()?;
         clone.sync()
-    }
-}
-
-impl Folder {
-    /// Durably copies the first `len` bytes of one of its files. A bad sector becomes zeros: it may well
-    /// hold only garbage, and otherwise zeros are as much damage.
-    pub(super) fn copy(&self, file: &Arc<dyn File>, len: u64, to: &dyn File) -> Result<()> {
-        let mut buffer = Vec::new();
-        for offset in (0..len).step_by(COPY_BYTES as usize) {
-            buffer.resize(COPY_BYTES.min(len - offset) as usize, 0);
-            self.read_until_sure(|| self.read_or_zeros(file, &mut buffer, offset))?;
-            to.write_at(&buffer, offset)?;
-        }
-        Ok(to.sync()?)
     }
 }

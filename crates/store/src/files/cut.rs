@@ -7,6 +7,8 @@ use std::sync::Arc;
 use super::folder::{Folder, Name};
 use super::header::Header;
 use super::log::Log;
+use super::parity::NewParity;
+use super::protect::RecordFile;
 use super::system::File;
 use crate::{Error, Result};
 
@@ -63,18 +65,21 @@ impl Folder {
         let len = file.size()?.min(end.offset.into());
         if self.read_until_sure(|| self.readable_bytes(file, len))? < len {
             let next = self.create(Name::Log(end.file + 1))?;
+            let mut parity = NewParity::create(self, Name::Log(end.file + 1))?;
             header.write(&*next)?;
+            parity.push(&header.encode())?;
             next.sync()?;
+            parity.finish()?;
             self.sync()?;
             return Ok(file.clone());
         }
-        let draft = self.create(Name::LogDraft)?;
-        if let Err(error) = self.copy(file, end.offset.into(), &*draft) {
+        let name = Name::Log(end.file);
+        let source = RecordFile { name, file, salt: header.salt, len: end.offset.into() };
+        if let Err(error) = self.copy(source, self, Name::LogDraft) {
             self.remove(Name::LogDraft)?;
             return Err(error);
         }
-        self.rename(Name::LogDraft, Name::Log(end.file))?;
-        self.sync()?;
-        Ok(draft)
+        self.rename(Name::LogDraft, name)?;
+        self.open(name)?.ok_or_else(|| Error::Io(format!("{name} has gone while it was being cut")))
     }
 }

@@ -12,6 +12,7 @@ use tracing::warn;
 
 use super::folder::Name;
 use super::frozen::read_only;
+use super::parity::Parity;
 use super::system::{File, SECTOR_BYTES};
 
 /// [`restore`] compares this much at a time.
@@ -50,6 +51,14 @@ impl OnDevice {
 }
 
 impl File for OnDevice {
+    fn parity(&self) -> Option<&Parity> {
+        self.file.parity()
+    }
+
+    fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.rewrite(bytes, offset)
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.file.size()
     }

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::header::{FORMAT, OLDEST_FORMAT};
+use super::parity::Protected;
 use super::retry::FailedReads;
-use super::system::{File, FileSystem, Lock};
+use super::system::{File, FileSystem, Lock, SECTOR_BYTES};
 use crate::{Error, Result};
 
 /// Files that only the first format has, which was a RocksDB database.
@@ -67,6 +68,17 @@ impl Name {
         let is_of_format_10 = matches!(self, Self::Blocks | Self::Submitted | Self::Applied(_));
         is_of_format_10
             || matches!(self, Self::Log(_) | Self::Undo(_) | Self::Snapshot | Self::BaseSnapshot)
+    }
+
+    /// Whether it has [parity](super::parity). A bad sector in any other file costs no root.
+    pub(super) fn has_parity(&self) -> bool {
+        let is_snapshot = matches!(self, Self::Snapshot | Self::SnapshotDraft | Self::BaseSnapshot);
+        is_snapshot || self.is_mirrored() || matches!(self, Self::Log(_) | Self::LogDraft)
+    }
+
+    /// Whether that parity is a second copy.
+    pub(super) fn is_mirrored(&self) -> bool {
+        matches!(self, Self::Mark | Self::MarkDraft | Self::BaseMark)
     }
 
     /// The opposite of [`Folder::path`].
@@ -143,6 +155,8 @@ pub(crate) struct Folder {
     pub(super) fs: Arc<dyn FileSystem>,
     pub(super) dir: PathBuf,
     pub(super) is_read_only: bool,
+    /// The size of the sectors of the parity that is written.
+    pub(super) sector_bytes: usize,
     pub(super) failed_reads: Arc<FailedReads>,
     /// The folder of which it is a [view](Self::at_base).
     pub(super) underlying: Option<Arc<Self>>,
@@ -154,6 +168,7 @@ impl Folder {
             fs,
             dir: dir.into(),
             is_read_only: false,
+            sector_bytes: SECTOR_BYTES,
             failed_reads: Arc::default(),
             underlying: None,
         }
@@ -164,13 +179,18 @@ impl Folder {
         Self { is_read_only, ..self }
     }
 
+    /// A model of a smaller disk has smaller sectors.
+    pub(crate) fn with_sectors_of(self, sector_bytes: usize) -> Self {
+        Self { sector_bytes, ..self }
+    }
+
     pub(crate) fn is_read_only(&self) -> bool {
         self.is_read_only
     }
 
     /// Another folder on the same file system.
     pub(crate) fn beside(&self, dir: &Path) -> Self {
-        Self::new(self.fs.clone(), dir)
+        Self::new(self.fs.clone(), dir).with_sectors_of(self.sector_bytes)
     }
 
     pub(super) fn path(&self, name: Name) -> PathBuf {
@@ -224,7 +244,7 @@ impl Folder {
     pub(crate) fn open(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
         match self.fs.open(&self.path(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            opened => Ok(Some(opened?)),
+            opened => Ok(Some(Protected::of(self, name, opened?))),
         }
     }
 
@@ -239,18 +259,26 @@ impl Folder {
     /// Makes a new, empty file. An old one is removed and not overwritten: a clone may share it.
     pub(crate) fn create(&self, name: Name) -> Result<Arc<dyn File>> {
         self.remove(name)?;
-        Ok(self.fs.create(&self.path(name))?)
+        Ok(Protected::of(self, name, self.fs.create(&self.path(name))?))
     }
 
-    /// Removes a file, if it exists.
+    /// Removes a file and its parity, if they exist.
     pub(crate) fn remove(&self, name: Name) -> Result<()> {
         match self.fs.remove(&self.path(name)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => Ok(removed?),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            removed => removed?,
         }
+        if name.has_parity() { self.remove_parity(name) } else { Ok(()) }
     }
 
+    /// Renames a file, and its parity with it.
     pub(crate) fn rename(&self, from: Name, to: Name) -> Result<()> {
+        if to.is_mirrored() {
+            return self.rename_with_mirror(from, to);
+        }
+        if to.has_parity() {
+            return self.rename_with_parity(from, to);
+        }
         Ok(self.fs.rename(&self.path(from), &self.path(to))?)
     }
 
@@ -275,7 +303,7 @@ impl Folder {
                 return Err(error.into());
             }
         }
-        Ok(())
+        self.sync_parity_files()
     }
 
     pub(crate) fn free_bytes(&self) -> Option<u64> {

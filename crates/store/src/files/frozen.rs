@@ -21,6 +21,7 @@ use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
 use super::log::Log;
 use super::mark::{MarkCopies, new_mark};
+use super::parity::Parity;
 use super::pin::BaseMark;
 use super::record::LogPosition;
 use super::records::Records;
@@ -194,10 +195,7 @@ impl Log {
 
 /// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.
 fn find_end(folder: &Folder) -> Result<Option<(LogPosition, MarkCopies)>> {
-    let mark = match folder.open(Name::Mark)? {
-        Some(file) => MarkCopies::read(folder, &file)?,
-        None => MarkCopies::default(),
-    };
+    let mark = folder.mark_copies()?;
     // The copies that are left of a damaged mark may all be from the sync before the last.
     if let Some(newest) = mark.newest().filter(|_| mark.are_all()) {
         return Ok(Some((newest.position, mark)));
@@ -294,6 +292,10 @@ struct Prefix {
 }
 
 impl File for Prefix {
+    fn parity(&self) -> Option<&Parity> {
+        self.file.parity()
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.size()?.min(self.bytes))
     }

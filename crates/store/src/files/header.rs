@@ -17,6 +17,9 @@ pub const FORMAT: u64 = 13;
 /// The oldest that is read. A file of the log keeps its format for life, since a backup may share it.
 pub(super) const OLDEST_FORMAT: u64 = 10;
 
+/// The first format whose files get parity as they are written.
+const PARITY_FORMAT: u64 = 13;
+
 pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
 /// Six words: the magic, the format, the salt, the network, the position and a checksum. Later
@@ -41,7 +44,12 @@ impl Header {
         Ok(file.write_at(&self.encode(), 0)?)
     }
 
-    pub(super) fn encode(&self) -> Vec<u8> {
+    /// Whether its file was written with parity.
+    pub(super) fn has_parity(&self) -> bool {
+        self.format >= PARITY_FORMAT
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
         let words = [MAGIC, self.format, self.salt, self.network, self.position.to_word()];
         let mut bytes = words.map(u64::to_le_bytes).concat();
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
@@ -51,10 +59,14 @@ impl Header {
     /// Reads a file's header. It is `None` if it is torn or damaged.
     pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Option<Self>> {
         let mut bytes = [0; HEADER_BYTES as usize];
-        match unless_damaged(folder.read(file, &mut bytes, 0))? {
-            Some(()) => Self::decode(&bytes),
-            None => Ok(None),
+        if unless_damaged(folder.read(file, &mut bytes, 0))?.is_none() {
+            return Ok(None);
         }
+        if Self::decode(&bytes)?.is_none() {
+            // Parity is used only if its own copy of the header is intact.
+            folder.mend(file, (&mut bytes, 0), 0..HEADER_BYTES as usize, |_| true)?;
+        }
+        Self::decode(&bytes)
     }
 
     pub(super) fn decode(bytes: &[u8; HEADER_BYTES as usize]) -> Result<Option<Self>> {

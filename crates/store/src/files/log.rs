@@ -3,6 +3,8 @@
 //! Only the newest file, the *head*, is written to, and only by the opening that created it. So a
 //! file that a clone shares never changes. A file is synced before the next is created, so only the
 //! last can be torn. Once a write or a sync has failed, every later one fails too.
+//!
+//! Each sync makes the head's [parity](super::parity) durable before it moves the mark. So all before the mark is protected.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -14,8 +16,9 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
-use super::mark::{MarkCopies, MarkFile, mark_bytes};
+use super::mark::{MarkFile, mark_bytes};
 use super::note::Note;
+use super::parity::HeadParity;
 use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::Records;
 use super::scan::{Found, Scanner};
@@ -58,8 +61,15 @@ pub(crate) struct Log {
 }
 
 #[derive(Clone)]
+struct Head {
+    file: Arc<dyn File>,
+    parity: Arc<HeadParity>,
+}
+
+#[derive(Clone)]
 struct Tail {
-    head: Option<Arc<dyn File>>,
+    /// It is ended only under the lock of the mark.
+    head: Option<Head>,
     end: LogPosition,
     /// What the mark is to say when it gets to that end.
     note: Arc<Note>,
@@ -128,6 +138,18 @@ impl Log {
         self.tail.lock().durable
     }
 
+    /// The number of the head, or of the next file if there is no head.
+    pub(super) fn first_open_file(&self) -> u32 {
+        let tail = self.tail.lock();
+        tail.end.file.saturating_add(tail.head.is_none().into())
+    }
+
+    /// The number of the head and the size of its parity, if there is a head.
+    pub(crate) fn head_parity_bytes(&self) -> Option<(u32, u64)> {
+        let tail = self.tail.lock();
+        Some((tail.end.file, tail.head.as_ref()?.parity.bytes()))
+    }
+
     /// What a mark says that is made now.
     pub(super) fn durable_mark(&self) -> (Header, Arc<Note>) {
         let tail = self.tail.lock();
@@ -160,15 +182,17 @@ impl Log {
         update: impl FnOnce(&mut Note, LogPosition),
     ) -> Result<LogPosition> {
         let Tail { head, end, .. } = self.healthy_tail()?;
-        let head = match head {
+        let Head { file: head, parity } = match head {
             Some(head) if u64::from(end.offset) < file_bytes => head,
-            _ => self.start_file()?,
+            _ => self.next_head()?,
         };
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
         let parts = records.seal_in_parts(self.salt, start);
         let offset = start.offset.into();
+        let mut appends = parity.lock_appends();
+        self.note_failure(appends.push(&parts, queued.is_some()))?;
         let written = match queued {
             Some(cache) => head.queue_append(parts, offset, cache),
             None => head.write_parts(parts, offset),
@@ -194,27 +218,38 @@ impl Log {
     }
 
     /// Ends the head, and starts the next file.
-    pub(crate) fn start_file(&self) -> Result<Arc<dyn File>> {
-        self.sync()?;
+    pub(crate) fn start_file(&self) -> Result<()> {
+        self.next_head().map(drop)
+    }
+
+    fn next_head(&self) -> Result<Head> {
+        self.end_file()?;
         self.note_failure(self.create_head())
     }
 
     /// Ends the head, and leaves the next file to the next append. So nothing is left unsynced.
     pub(crate) fn end_file(&self) -> Result<()> {
         self.sync()?;
-        self.tail.lock().head = None;
+        let _mark = self.mark.lock();
+        if let Some(head) = self.healthy_tail()?.head {
+            self.note_failure(head.parity.end())?;
+            self.tail.lock().head = None;
+        }
         Ok(())
     }
 
-    fn create_head(&self) -> Result<Arc<dyn File>> {
+    fn create_head(&self) -> Result<Head> {
         self.make_mark()?;
         let before = self.end();
         let exhausted = || Error::Io("the log has run out of file numbers".into());
         let number = before.file.checked_add(1).ok_or_else(exhausted)?;
-        let head = self.folder.create(Name::Log(number))?;
-        self.header(before).write(&*head)?;
+        let file = self.folder.create(Name::Log(number))?;
+        let header = self.header(before);
+        let parity = HeadParity::create(&self.folder, Name::Log(number), &header.encode())?;
+        header.write(&*file)?;
         self.folder.sync()?;
-        self.files.write().insert(number, head.clone());
+        self.files.write().insert(number, file.clone());
+        let head = Head { file, parity: Arc::new(parity) };
         let mut tail = self.tail.lock();
         tail.head = Some(head.clone());
         tail.end = LogPosition { file: number, offset: HEADER_BYTES };
@@ -226,6 +261,9 @@ impl Log {
     pub(crate) fn make_mark(&self) -> Result<()> {
         let mut mark = self.mark.lock();
         if mark.is_none() {
+            self.folder.remove_stray_parity()?;
+            self.folder.report_mended_mark()?;
+            self.protect_last_file()?;
             let draft = self.draft_mark()?;
             self.name_mark(&draft)?;
             *mark = Some(draft);
@@ -252,9 +290,7 @@ impl Log {
     /// Replaces the mark if any of it is damaged, and if there is room. Returns whether it was damaged.
     pub(crate) fn mend_mark(&self) -> Result<bool> {
         let mut mark = self.mark.lock();
-        if let Some(file) = self.folder.open(Name::Mark)?
-            && MarkCopies::read(&self.folder, &OnDevice::of(&file))?.are_all()
-        {
+        if self.folder.is_mark_sound()? {
             return Ok(false);
         }
         let draft = match self.draft_mark() {
@@ -281,12 +317,12 @@ impl Log {
     /// Makes every append that has returned durable. Appends and reads go on meanwhile.
     pub(crate) fn sync(&self) -> Result<()> {
         let mut mark = self.mark.lock();
-        let Tail { head, end, note, durable, .. } = self.healthy_tail()?;
+        let Tail { head, end, durable, .. } = self.healthy_tail()?;
         let (Some(head), Some(mark)) = (head, &mut *mark) else { return Ok(()) };
         if durable >= end {
             return Ok(());
         }
-        self.note_failure(head.sync().map_err(Error::from))?;
+        let Tail { end, note, .. } = self.sync_head(&head)?;
         let mut tail = self.tail.lock();
         tail.durable = end;
         tail.durable_note = note.clone();
@@ -301,6 +337,30 @@ impl Log {
             });
         }
         self.note_failure(advanced)
+    }
+
+    /// Makes the head and its parity durable, and returns the tail as it was at the end that both have.
+    fn sync_head(&self, head: &Head) -> Result<Tail> {
+        let mut appends = Some(head.parity.lock_appends());
+        let tail = self.healthy_tail()?;
+        let mut protected = Ok(());
+        let synced = head.file.sync_beside(&mut || {
+            if let Some(appends) = appends.take() {
+                protected = head.parity.sync(appends);
+            }
+        });
+        self.note_failure(synced.map_err(Error::from).and(protected))?;
+        Ok(tail)
+    }
+
+    /// Writes the parity of the head's last stripe again. On a chain that stands still, nothing else would replace it
+    /// if it had gone bad.
+    pub(crate) fn renew_head_parity(&self) -> Result<()> {
+        let _mark = self.mark.lock();
+        let Some(head) = self.healthy_tail()?.head else { return Ok(()) };
+        let appends = head.parity.lock_appends();
+        // The sync that a later write waits for will do it.
+        if self.durable() < self.end() { Ok(()) } else { head.parity.sync(appends) }
     }
 
     fn healthy_tail(&self) -> Result<Tail> {
@@ -355,10 +415,11 @@ impl Log {
     ) -> Result<Range<usize>> {
         let missing = || Error::Damaged(format!("{:08}.log is missing", location.start.file));
         let file = self.file(location.start.file).ok_or_else(missing)?;
+        let len = buffer.len();
         let error = match self.folder.read(&file, buffer, location.start.offset.into()) {
-            Ok(()) => match record::open(self.salt, location.start, buffer) {
+            Ok(()) => match self.folder.open_record(&file, self.salt, location.start, buffer)? {
                 Some((found, body)) if found.read_as() == kind => {
-                    return Ok(buffer.len() - body.len()..buffer.len());
+                    return Ok(len - body.len()..len);
                 }
                 _ => Error::Damaged(format!("the record at {} fails its checksum", location.start)),
             },

@@ -172,4 +172,16 @@ impl File for OsFile {
         self.direct.finish()?;
         self.file.sync_data()
     }
+
+    fn sync_beside(&self, work: &mut dyn FnMut()) -> io::Result<()> {
+        std::thread::scope(|scope| {
+            let builder = std::thread::Builder::new().name("store-sync".into());
+            let thread = builder.spawn_scoped(scope, || self.sync());
+            work();
+            match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it)),
+                Err(_) => self.sync(),
+            }
+        })
+    }
 }

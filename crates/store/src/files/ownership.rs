@@ -11,11 +11,17 @@ use std::sync::Arc;
 use super::folder::{Folder, Name};
 use super::header::MAGIC;
 use super::os::OsFileSystem;
+use super::parity::protected_name;
 use crate::Result;
 
 /// Whether a store gives one of its files this name.
 pub fn is_store_file(name: &str) -> bool {
-    Name::parse(name).is_some()
+    parse(name).is_some()
+}
+
+/// A parity file counts as the file that it protects.
+fn parse(name: &str) -> Option<Name> {
+    Name::parse(name).or_else(|| protected_name(name))
 }
 
 /// Whether the folder `dir` is a store's, however damaged, or has nothing in it that a store could
@@ -29,7 +35,7 @@ pub fn is_store_folder(dir: &Path) -> Result<bool> {
         let entry = entry?;
         // One that has gone meanwhile can come to no harm.
         let Ok(file) = entry.metadata() else { continue };
-        match entry.file_name().to_str().and_then(Name::parse).filter(|_| file.is_file()) {
+        match entry.file_name().to_str().and_then(parse).filter(|_| file.is_file()) {
             Some(_) if has_magic(&entry.path()) => return Ok(true),
             Some(Name::Mark | Name::MarkDraft) => has_mark = true,
             _ if file.is_file() && file.len() == 0 => {}

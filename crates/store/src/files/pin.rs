@@ -14,6 +14,7 @@ use super::header::Header;
 use super::log::Log;
 use super::mark::{MarkCopies, MarkFile};
 use super::note::Note;
+use super::protect::RecordFile;
 use super::record::LogPosition;
 use crate::Result;
 
@@ -38,9 +39,13 @@ impl Log {
         folder.remove(Name::BaseSnapshot)?;
         match folder.open(Name::Snapshot)? {
             None => folder.create(Name::BaseSnapshot)?.sync()?,
-            Some(_) if folder.link(Name::Snapshot, folder, Name::BaseSnapshot) => {}
+            Some(file) if folder.link(Name::Snapshot, folder, Name::BaseSnapshot) => {
+                folder.link_parity(&*file, Name::BaseSnapshot);
+            }
             Some(file) if folder.has_room(file.size()?)? => {
-                folder.copy(&file, file.size()?, &*folder.create(Name::BaseSnapshot)?)?;
+                let (name, len) = (Name::Snapshot, file.size()?);
+                let source = RecordFile { name, file: &file, salt: self.salt(), len };
+                folder.copy(source, folder, Name::BaseSnapshot)?;
             }
             Some(_) => return Ok(false),
         }

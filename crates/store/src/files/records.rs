@@ -42,10 +42,10 @@ impl SharedRecords {
 }
 
 /// Some bytes of an append.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Part(Bytes);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Bytes {
     Own(Vec<u8>),
     /// Whole records of a shared buffer. Their frames are kept apart, each with its offset from `at.start`.

@@ -34,6 +34,17 @@ pub(super) struct FailedRead {
 }
 
 impl FailedRead {
+    /// The read that has ended in `error`, if the device has failed it.
+    pub(super) fn of(
+        error: &io::Error,
+        file: &Arc<dyn File>,
+        offset: u64,
+        len: usize,
+    ) -> Option<Self> {
+        let is_eio = Errno::from_io_error(error) == Some(Errno::IO);
+        is_eio.then(|| Self { file: file.clone(), offset, len })
+    }
+
     fn fails_again(&self) -> bool {
         read_either_way(&*self.file, &mut vec![0; self.len], self.offset).is_err()
     }
@@ -51,20 +62,28 @@ pub fn read_either_way(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::R
 
 impl Folder {
     /// Fills `buffer` from one of its files. It is damage if the file is too short, or if the device
-    /// or a checksumming file system says that the bytes are lost.
+    /// or a checksumming file system says that the bytes are lost, and parity cannot give them.
     pub(crate) fn read(&self, file: &Arc<dyn File>, buffer: &mut [u8], offset: u64) -> Result<()> {
         let Err(error) = read_either_way(&**file, buffer, offset) else { return Ok(()) };
-        if Errno::from_io_error(&error) == Some(Errno::IO) {
-            if let Some(failed) = &mut *self.failed_reads.lock() {
-                failed.push(FailedRead { file: file.clone(), offset, len: buffer.len() });
+        let len = buffer.len();
+        if let Some(failed) = FailedRead::of(&error, file, offset, len) {
+            if self.mend(file, (buffer, offset), 0..len, |_| true)? {
+                return Ok(());
             }
+            self.note_failed_reads(vec![failed]);
         } else if error.kind() != ErrorKind::UnexpectedEof {
             return Err(error.into());
         }
         Err(Error::Damaged(format!("a record cannot be read: {error}")))
     }
 
-    /// The same with zeros for the sectors that cannot be read, which no checksum takes for data.
+    pub(super) fn note_failed_reads(&self, reads: Vec<FailedRead>) {
+        if let Some(failed) = &mut *self.failed_reads.lock() {
+            failed.extend(reads);
+        }
+    }
+
+    /// Like [`Self::read`], with zeros for the sectors that cannot be read, which no checksum takes for data.
     pub(crate) fn read_or_zeros(
         &self,
         file: &Arc<dyn File>,

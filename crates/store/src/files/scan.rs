@@ -25,6 +25,12 @@ pub(crate) enum Found<'a> {
     Garbage(Range<u32>),
 }
 
+/// The same, for a reader that wants the file's bytes.
+pub(super) enum Checked<'a> {
+    Sound(&'a [u8]),
+    Garbage(Range<u64>),
+}
+
 /// A place among the records of one file.
 pub(crate) struct Scanner<'a> {
     folder: &'a Folder,
@@ -36,6 +42,7 @@ pub(crate) struct Scanner<'a> {
     end: u64,
     window: Vec<u8>,
     window_start: u64,
+    mends: bool,
 }
 
 impl<'a> Scanner<'a> {
@@ -50,7 +57,22 @@ impl<'a> Scanner<'a> {
         let origin = LogPosition { offset: 0, ..start };
         let at = start.offset.into();
         let end = end.into();
-        Self { folder, file, salt, origin, at, end, window: Vec::new(), window_start: at }
+        Self {
+            folder,
+            file,
+            salt,
+            origin,
+            at,
+            end,
+            window: Vec::new(),
+            window_start: at,
+            mends: true,
+        }
+    }
+
+    /// Has it ask parity about wrong bytes only if it `mends`. A torn write is no bad sector.
+    pub(crate) fn mending(self, mends: bool) -> Self {
+        Self { mends, ..self }
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
@@ -59,19 +81,56 @@ impl<'a> Scanner<'a> {
         if offset >= self.end {
             return Ok(None);
         }
-        let Some(len) = self.length_here()? else {
+        let salt = self.salt;
+        let mut len = self.length_here()?;
+        if len.is_none()
+            && self.mend_here(FRAME_BYTES, |it| record::framed_length(salt, start, it).is_some())?
+        {
+            len = self.length_here()?;
+        }
+        let Some(len) = len else {
             while self.at < self.end && self.length_here()?.is_none() {
                 self.at += 1;
             }
             return Ok(Some(Found::Garbage(start.offset..self.here().offset)));
         };
         self.load(len as usize)?;
+        let first = (offset - self.window_start) as usize;
+        let bytes = first..first + len as usize;
+        let kind_of = |bytes: &[u8]| Some(record::open(salt, start, bytes)?.0);
+        let mut kind = kind_of(&self.window[bytes.clone()]);
+        if kind.is_none() && self.mend_here(bytes.len(), |it| kind_of(it).is_some())? {
+            kind = kind_of(&self.window[bytes.clone()]);
+        }
         self.at += u64::from(len);
-        let bytes = &self.window[(offset - self.window_start) as usize..][..len as usize];
-        Ok(Some(match record::open(self.salt, start, bytes) {
-            Some((kind, body)) => Found::Record(start.locate(0..len as usize), kind, body),
+        let body = &self.window[bytes][FRAME_BYTES + 1..];
+        Ok(Some(match kind {
+            Some(kind) => Found::Record(start.locate(0..len as usize), kind, body),
             None => Found::Garbage(start.offset..self.here().offset),
         }))
+    }
+
+    /// Like [`Self::next`], with all bytes of a record.
+    pub(super) fn next_bytes(&mut self) -> Result<Option<Checked<'_>>> {
+        let start = self.at;
+        Ok(match self.next()? {
+            Some(Found::Record(location, ..)) => {
+                let bytes = &self.window[(start - self.window_start) as usize..];
+                Some(Checked::Sound(&bytes[..location.bytes() as usize]))
+            }
+            Some(Found::Garbage(_)) => Some(Checked::Garbage(start..self.at)),
+            None => None,
+        })
+    }
+
+    /// Whether parity has made the next `len` bytes of the window `sound`.
+    fn mend_here(&mut self, len: usize, is_sound: impl FnOnce(&[u8]) -> bool) -> Result<bool> {
+        let first = (self.at - self.window_start) as usize;
+        if !self.mends || first + len > self.window.len() {
+            return Ok(false);
+        }
+        let window = (&mut self.window[..], self.window_start);
+        self.folder.mend(self.file, window, first..first + len, is_sound)
     }
 
     fn here(&self) -> LogPosition {
@@ -95,6 +154,28 @@ impl<'a> Scanner<'a> {
         self.window_start = self.at;
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
         self.folder.read_or_zeros(self.file, &mut self.window, self.window_start)
+    }
+}
+
+impl Folder {
+    /// The kind and body of the record at `start`, whose `bytes` have been read from `file`, if it is intact or
+    /// parity can mend it.
+    pub(super) fn open_record<'a>(
+        &self,
+        file: &Arc<dyn File>,
+        salt: u64,
+        start: LogPosition,
+        bytes: &'a mut [u8],
+    ) -> Result<Option<(RecordKind, &'a [u8])>> {
+        let kind_of = |bytes: &[u8]| Some(record::open(salt, start, bytes)?.0);
+        let mut kind = kind_of(bytes);
+        let all = 0..bytes.len();
+        if kind.is_none()
+            && self.mend(file, (bytes, start.offset.into()), all, |it| kind_of(it).is_some())?
+        {
+            kind = kind_of(bytes);
+        }
+        Ok(kind.map(|kind| (kind, &bytes[FRAME_BYTES + 1..])))
     }
 }
 
@@ -125,7 +206,7 @@ pub(crate) fn read_scattered(
                 let bytes = &mut buffer[(offset - start) as usize..(at.end() - start) as usize];
                 // A bad sector must cost only the records that are in it.
                 if has_all || unless_damaged(folder.read(file, bytes, offset))?.is_some() {
-                    visit(*at, record::open(salt, at.start, bytes));
+                    visit(*at, folder.open_record(file, salt, at.start, bytes)?);
                 } else {
                     visit(*at, None);
                 }

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::parity::Parity;
 use super::records::Part;
 
 /// A device fails to read whole sectors, which are at most this large.
@@ -84,7 +85,7 @@ pub trait File: Send + Sync {
         Err(io::ErrorKind::Unsupported.into())
     }
 
-    /// Durably writes `bytes`, which it has at `offset`, there once more. It need not be open for writing.
+    /// Durably writes `bytes`, which were written at `offset`, there once more. It need not be open for writing.
     fn rewrite(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -126,6 +127,17 @@ pub trait File: Send + Sync {
 
     /// Makes its bytes durable.
     fn sync(&self) -> io::Result<()>;
+
+    /// The same, while this thread does `work`, which syncs another file. The two waits then overlap.
+    fn sync_beside(&self, work: &mut dyn FnMut()) -> io::Result<()> {
+        work();
+        self.sync()
+    }
+
+    /// Where its parity is. The store itself adds that to the files that it opens.
+    fn parity(&self) -> Option<&Parity> {
+        None
+    }
 }
 
 /// What an append does with the page cache.

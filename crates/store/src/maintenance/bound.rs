@@ -61,10 +61,10 @@ pub(super) struct Needs {
 }
 
 impl Needs {
-    /// All of it.
+    /// All of it, with its parity.
     pub(super) fn bytes(&self, options: &Options) -> u64 {
         let write_bytes = (2 * self.write_bytes).max(options.usual_write_bytes());
-        write_bytes + self.compaction_bytes + self.snapshot_bytes
+        options.with_parity(write_bytes + self.compaction_bytes + self.snapshot_bytes)
     }
 
     /// For a store that can still grow by `room_bytes`. Compaction starts well before that is only what

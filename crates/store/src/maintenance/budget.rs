@@ -6,8 +6,9 @@ use super::Maintenance;
 use super::bound::{Needs, Pressure};
 use super::choice::{CompactionMode, URGENT_COST};
 use super::snapshot::next_snapshot_bytes;
+use crate::files::parity_bytes;
 use crate::index::Version;
-use crate::write::Writer;
+use crate::write::{FileUse, Writer};
 use crate::{DiskUse, Result};
 
 /// Earlier roots may always keep an eighth of the slack. Otherwise a store whose newest pages alone
@@ -30,13 +31,29 @@ impl Maintenance {
         let other_bytes = self.reserve.bytes()
             + writer.shared().blocks.bytes()
             + writer.shared().proofs.bytes()
-            + writer.shared().log.mark_bytes();
+            + writer.shared().log.mark_bytes()
+            + self.parity_bytes(writer);
         DiskUse {
             bytes: log_bytes + index_bytes + other_bytes,
             limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
             kept_root: None,
             lost_root: None,
         }
+    }
+
+    /// The size of all parity. A file that has yet to get its parity counts as if it had it.
+    fn parity_bytes(&self, writer: &Writer) -> u64 {
+        let mut sizes = vec![self.snapshots.last_bytes(), self.snapshots.draft_bytes()];
+        if writer.meta().position.pinned_end().is_some() {
+            sizes.push(self.pinned_snapshot_bytes);
+        }
+        let sector_bytes = writer.options().parity_sector_bytes();
+        let head = writer.shared().log.head_parity_bytes();
+        let logs = writer.space().files().map(|(number, file)| match head {
+            Some((head, bytes)) if head == number => bytes,
+            _ => parity_bytes(file.bytes, sector_bytes),
+        });
+        logs.chain(sizes.into_iter().map(|bytes| parity_bytes(bytes, sector_bytes))).sum()
     }
 
     fn needs(&self, writer: &Writer) -> Needs {
@@ -61,8 +78,8 @@ impl Maintenance {
     /// The size of the folder once all is compacted that is worth it, with the room that it must then have.
     pub(super) fn wanted_bytes(&self, writer: &Writer) -> u64 {
         let space = writer.space();
-        let least_bytes =
-            self.disk_use(writer).bytes - garbage_bytes(writer) + space.live_bytes() / URGENT_COST;
+        let least_bytes = self.disk_use(writer).bytes.saturating_sub(garbage_bytes(writer))
+            + space.live_bytes() / URGENT_COST;
         least_bytes + self.needs(writer).bytes(writer.options())
     }
 
@@ -76,9 +93,10 @@ impl Maintenance {
             return (pressure_at(free_bytes), CompactionMode::DiskShort { free_bytes });
         }
         let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
-        // Compacting harder would only slow a heal that cannot fit beside its base.
+        // Compacting harder would only slow a heal that is too large to fit beside its base, by more than its parity.
         if writer.meta().position.pinned_end().is_some()
-            && bytes - garbage_bytes(writer) > limit_bytes
+            && bytes.saturating_sub(garbage_bytes(writer))
+                > writer.options().with_parity(limit_bytes)
         {
             return (Pressure::None, CompactionMode::Routine);
         }
@@ -100,13 +118,16 @@ impl Maintenance {
     pub(crate) fn can_wait_for(&self, writer: &Writer, bytes: u64) -> bool {
         let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
         self.has_disk_for(writer, bytes)
-            && self.with_needs(writer, bytes) <= limit_bytes.saturating_sub(used_bytes)
+            && self.with_needs(writer, writer.options().with_parity(bytes))
+                <= limit_bytes.saturating_sub(used_bytes)
     }
 
     /// The same for the disk alone.
     pub(crate) fn has_disk_for(&self, writer: &Writer, bytes: u64) -> bool {
         let free_bytes = writer.shared().log.folder().free_bytes();
-        free_bytes.is_none_or(|free_bytes| self.with_needs(writer, bytes) <= free_bytes)
+        free_bytes.is_none_or(|free_bytes| {
+            self.with_needs(writer, writer.options().with_parity(bytes)) <= free_bytes
+        })
     }
 
     /// Whether a write of `bytes` would take the folder past its size limit, or leave no room under that to
@@ -119,13 +140,15 @@ impl Maintenance {
     pub(crate) fn fits_under_limit(&self, writer: &Writer, bytes: u64) -> bool {
         let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
         let Needs { compaction_bytes, snapshot_bytes, .. } = self.needs(writer);
-        used_bytes + bytes + compaction_bytes + snapshot_bytes <= limit_bytes
+        used_bytes + writer.options().with_parity(bytes + compaction_bytes + snapshot_bytes)
+            <= limit_bytes
     }
 
     /// The most that can be written to the disk so that what it replaces can still be compacted.
     pub(crate) fn room_bytes(&self, writer: &Writer) -> u64 {
         let Some(free_bytes) = writer.shared().log.folder().free_bytes() else { return u64::MAX };
-        free_bytes.saturating_sub(self.kept_free_bytes(writer))
+        let room_bytes = free_bytes.saturating_sub(self.kept_free_bytes(writer));
+        room_bytes.saturating_sub(writer.options().with_parity(room_bytes) - room_bytes)
     }
 
     /// The room on the disk that it takes to compact one file, and to write a snapshot.
@@ -133,7 +156,9 @@ impl Maintenance {
         let largest = writer.space().files().map(|(_, file)| file.live_bytes).max().unwrap_or(0);
         let compaction_bytes = largest.max(writer.space().file_bytes(writer.options()));
         // A file is moved only if there is room for somewhat more.
-        compaction_bytes + compaction_bytes / 8 + next_snapshot_bytes(writer)
+        writer
+            .options()
+            .with_parity(compaction_bytes + compaction_bytes / 8 + next_snapshot_bytes(writer))
     }
 
     /// Whether the disk or a quota has less room left than the slack, and compaction could give much back.
@@ -223,6 +248,12 @@ impl Maintenance {
     }
 }
 
+/// With its share of the parity.
 fn garbage_bytes(writer: &Writer) -> u64 {
-    writer.space().files().map(|(_, file)| file.garbage_bytes()).sum()
+    let sector_bytes = writer.options().parity_sector_bytes();
+    let with_parity = |file: &FileUse| {
+        let parity_bytes = parity_bytes(file.bytes, sector_bytes);
+        file.garbage_bytes() + file.garbage_bytes() * parity_bytes / file.bytes.max(1)
+    };
+    writer.space().files().map(|(_, file)| with_parity(file)).sum()
 }

@@ -137,7 +137,8 @@ pub(super) fn file_with_most_deltas(writer: &Writer, tail: u32, free_bytes: u64)
     });
     let worth_it = writer.space().files().filter_map(|(number, file)| {
         let bytes = *delta_bytes.get(&number)?;
-        let can_move = number < tail && !file.is_shared && file.live_bytes + bytes <= free_bytes;
+        let fits = writer.options().with_parity(file.live_bytes + bytes) <= free_bytes;
+        let can_move = number < tail && !file.is_shared && fits;
         (can_move && bytes > file.bytes / DELTAS_DIVISOR).then_some((bytes, number))
     });
     worth_it.max().map(|(_, number)| number)

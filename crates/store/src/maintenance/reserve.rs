@@ -39,7 +39,8 @@ impl Reserve {
         let most = (space.own_bytes() / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
         let snapshot_bytes = next_snapshot_bytes(writer);
         let returned_bytes = snapshots.own_bytes(writer)?.min(snapshot_bytes);
-        let wanted = snapshot_bytes + largest.min(most).saturating_sub(returned_bytes);
+        let wanted =
+            options.with_parity(snapshot_bytes + largest.min(most).saturating_sub(returned_bytes));
         if wanted < options.file_bytes / 2 && self.bytes < options.file_bytes {
             return Ok(());
         }
@@ -70,17 +71,23 @@ impl Reserve {
         let spare_bytes =
             folder.free_bytes().unwrap_or(u64::MAX).saturating_sub(wanted + slack_bytes);
         let bytes = most.min(wanted + spare_bytes.min(wanted / 4));
-        let allocate = || {
+        let allocate = |bytes| {
             let file = folder.create(Name::Reserve)?;
             file.allocate(bytes)?;
             // It is needed most by the repair after a crash, which comes before any write.
             file.sync()?;
             folder.sync()
         };
-        match allocate() {
+        // A quota may refuse the room for parity, which a compaction can do without.
+        let plain_bytes = bytes - (writer.options().with_parity(bytes) - bytes).min(bytes);
+        let allocated = match allocate(bytes) {
+            Err(Error::Full) => allocate(plain_bytes).map(|()| plain_bytes),
+            allocated => allocated.map(|()| bytes),
+        };
+        match allocated {
             // What little room there is goes to the next write, or to the compaction after it.
             Err(Error::Full) => self.release(folder),
-            allocated => allocated.map(|()| self.bytes = bytes),
+            allocated => allocated.map(|bytes| self.bytes = bytes),
         }
     }
 

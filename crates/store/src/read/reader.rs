@@ -334,6 +334,22 @@ impl Reader {
         crate::scrub::rehearse_opening(&self.shared.log, &go_on)
     }
 
+    /// The names of the files that have been ended and have no parity yet, newest first.
+    pub fn files_without_parity(&self) -> Result<Vec<String>> {
+        Ok(self.shared.log.files_without_parity()?.iter().map(ToString::to_string).collect())
+    }
+
+    /// Gives those files parity, at sixteen times the pace of [`Self::scrub`]. The store must be open for writing.
+    pub fn make_parity(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        crate::scrub::make_parity(&self.shared.log, &go_on)
+    }
+
+    /// Compares every file with its parity at the pace of [`Self::scrub`], and puts right whichever of the two is
+    /// wrong. The store must be open for writing.
+    pub fn scrub_parity(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        crate::scrub::scrub_parity(&self.shared.log, &go_on)
+    }
+
     /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or
     /// has found damage, goes on from there when it is called again in the same opening.
     pub fn check_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {

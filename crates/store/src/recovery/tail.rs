@@ -215,7 +215,7 @@ impl LogFiles {
             return Ok(size);
         }
         let start = self.synced.max(LogPosition { file: number, offset: HEADER_BYTES });
-        let mut scanner = self.scan(start, size);
+        let mut scanner = self.scan(start, size).mending(self.mark != Mark::Intact);
         let mut end = start.offset;
         while let Some(found) = scanner.next()? {
             match found {

@@ -4,10 +4,11 @@
 //! `rehearsal` scrubs that. What is written or moved meanwhile may be left out: the writer
 //! has just read it.
 //!
-//! Both read past the page cache. What the device has lost and the cache still has is written back.
+//! Both read past the page cache. What the device has lost is written back, from parity or else from the cache.
 
 mod kept_base;
 mod outside;
+mod parity;
 mod rehearsal;
 
 use std::ops::Range;
@@ -15,6 +16,8 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use rayon::prelude::*;
 
+pub use self::outside::ParityCheck;
+pub(crate) use self::parity::{make_parity, scrub_parity};
 pub(crate) use self::rehearsal::rehearse_opening;
 use crate::files::{Location, Log, LogPosition, Name, restore};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};

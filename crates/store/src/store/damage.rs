@@ -33,7 +33,8 @@ impl Store {
         go_on: impl Fn() -> bool,
     ) -> Result<Repair> {
         options.check()?;
-        recovery::repair(&Folder::new(fs, dir.as_ref()), options, &go_on)
+        let folder = Folder::new(fs, dir.as_ref()).with_sectors_of(options.parity_sector_bytes());
+        recovery::repair(&folder, options, &go_on)
     }
 
     /// Rehashes every page, and fails with [`Error::Damaged`] if one is wrong. Returns false if `go_on` has ended that.

@@ -25,6 +25,7 @@ impl Store {
     ) -> Result<Self> {
         options.check()?;
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
+        let folder = folder.with_sectors_of(options.parity_sector_bytes());
         let Opened {
             mut writer,
             mut maintenance,
@@ -144,6 +145,7 @@ impl Store {
             return Ok(());
         }
         self.maintenance.settle(&mut self.writer)?;
+        self.log().end_file()?;
         self.writer.undo_log().sync();
         self.writer.shared().headers.sync();
         Ok(())

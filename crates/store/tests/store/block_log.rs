@@ -112,7 +112,7 @@ fn the_newest_blocks_are_kept_within_the_budget_which_counts_toward_the_size_lim
     }
     assert_eq!(confirmed(&without_unsynced(&disk).open_store(options()).unwrap()), Some(5));
     while store.maintain().unwrap() {}
-    let all_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
+    let all_bytes: usize = disk.all_files().iter().map(|file| disk.size(file)).sum();
     assert_eq!(store.reader().disk_use().unwrap().bytes, all_bytes as u64);
 }
 
@@ -399,7 +399,7 @@ fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_w
     assert!(kept(&store) >= 25, "{} are kept", kept(&store));
     assert!(size(&disk) <= options().block_log_bytes() + store.stored_bytes() / 32);
 
-    let used_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
+    let used_bytes: usize = disk.all_files().iter().map(|file| disk.size(file)).sum();
     disk.set_capacity(Some(used_bytes as u64 + 100_000));
     store.maintain().unwrap();
     assert!(size(&disk) <= options().block_log_bytes() && kept(&store) >= 5);

@@ -28,6 +28,7 @@ mod mending;
 mod model;
 mod older_pages;
 mod outages;
+mod parity;
 mod patches;
 mod pieces;
 mod pinned;

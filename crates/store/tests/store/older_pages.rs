@@ -1,4 +1,5 @@
-//! Damage to what is older than the saved blocks costs a validator's root only if a leaf is nowhere else on its disk.
+//! Damage to what is older than the saved blocks costs a validator's root only if parity cannot mend it, and a leaf is
+//! nowhere else on its disk.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -6,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::AccountState;
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SectorHarm, SimFs};
 use larkspur_store::Options;
 use larkspur_trie::{Account, Leaves, Tree};
 use rayon::prelude::*;
@@ -19,8 +20,14 @@ use crate::world::{self, World, in_case};
 
 /// Such a sector has the only copy of some leaves.
 #[test]
-#[should_panic(expected = "a sector has cost the root")]
-fn known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root() {
+fn no_sector_that_is_older_than_the_saved_blocks_costs_the_root() {
+    let (validator, _) = after_blocks(0);
+    let harm = |disk: &SimFs, path: &Path, at| disk.harm_sector(path, at, SectorHarm::Unreadable);
+    validator.sweep_with(&[], harm, |store, _| validator.assert_has_confirmed_root(store));
+}
+
+#[test]
+fn a_store_that_loses_such_a_sector_and_its_parity_has_its_root_or_says_that_it_has_lost_records() {
     let (validator, _) = after_blocks(0);
     let has_lost_root = AtomicBool::new(false);
     validator.sweep(&[], |store| {
@@ -32,7 +39,7 @@ fn known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root() {
             has_lost_root.store(true, Relaxed);
         }
     });
-    assert!(!has_lost_root.into_inner(), "a sector has cost the root");
+    assert!(has_lost_root.into_inner(), "no sector had the only copy of a leaf");
 }
 
 /// Keys are hashes, so nothing can work one out.

@@ -182,6 +182,8 @@ fn a_trial_does_not_outlast_the_mending_of_a_read_that_failed_only_once() {
     let (disk, before, _, blocks) = before_large_block();
     let mut store = disk.open_store(little_memory()).unwrap();
     write_pieces(&mut store, &blocks).unwrap();
+    // With parity, the read itself would try again.
+    disk.files().iter().for_each(|path| disk.lose_parity(path));
     disk.fail_reads(0..1);
     assert!(matches!(leaves(&store), Err(Error::Damaged(_))));
     assert!(matches!(store.mend(), Err(Error::Io(_))));

@@ -204,10 +204,13 @@ fn assert_stays_within_limit(
 fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit() {
     let (disk, mut store) = before();
     let (blocks, header) = large_block(&store, 1);
-    let moments = apply(&disk, &mut store, &blocks, header);
     let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    let moments = apply(&disk, &mut store, &blocks, header);
     let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
     assert!(is_within, "the folder has passed its size limit");
+    // The limit goes by the larger state. Only the parity may use the difference.
+    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    assert!(moments.iter().all(|it| it.used_bytes() - it.parity_bytes() <= limit_bytes));
 
     let (disk, store) = before();
     let block = large_block(&store, 1);
@@ -321,10 +324,11 @@ fn a_delta_can_add_split_join_and_empty_small_subtrees() {
         (&[B256::repeat_byte(0xff)], &[]),
         (&pair, &[1; 32]),
     ];
+    let without_parity = || disk.used_bytes() - disk.parity_bytes();
     for (slots, value) in steps {
-        let before = disk.used_bytes();
+        let before = without_parity();
         commit(&mut store, [change(key(0), slots.iter().copied(), value)]);
-        assert!(disk.used_bytes() - before < store.stored_bytes() / 4, "{slots:?}");
+        assert!(without_parity() - before < store.stored_bytes() / 4, "{slots:?}");
         store.audit(|_| {}).unwrap();
     }
 }

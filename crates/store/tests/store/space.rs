@@ -203,7 +203,7 @@ fn joined_store(disk: &SimFs, options: Options) -> (World, Store) {
 
 /// The size of the store's folder, with the files that it shares in full.
 fn folder_bytes(disk: &SimFs) -> u64 {
-    let files = disk.files().into_iter().filter(|file| file.starts_with(SimFs::STORE));
+    let files = disk.all_files().into_iter().filter(|file| file.starts_with(SimFs::STORE));
     files.map(|file| disk.read(&file).len() as u64).sum()
 }
 

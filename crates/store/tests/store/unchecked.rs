@@ -323,7 +323,7 @@ const LARGEST_BLOCK_BYTES: usize = 175_000;
 fn most_percent(loaded: usize, changes: &[(usize, usize)], counts: impl Fn(&Path) -> bool) -> u64 {
     let most = Cell::new(0);
     catch_up(&little_slack(), loaded, changes, |store, disk| {
-        let others = disk.files().into_iter().filter(|path| !counts(path));
+        let others = disk.all_files().into_iter().filter(|path| !counts(path));
         let bytes = disk.used_bytes() - others.map(|path| disk.size(&path) as u64).sum::<u64>();
         let limit_bytes = little_slack().disk_limit_bytes(store.stored_bytes());
         most.set(most.get().max((100 * bytes).div_ceil(limit_bytes)));
@@ -357,7 +357,7 @@ fn small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, |_| true);
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !SimFs::is_parity(path));
     assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }

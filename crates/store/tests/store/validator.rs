@@ -1,7 +1,7 @@
 //! A store that confirms blocks, and the sweep that has each of its sectors go bad.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::{Bytes, U256, keccak256};
 use larkspur_chain::{AccountState, Block, Header, Signature, SignedHeader, TrustedHeader};
@@ -88,6 +88,15 @@ impl Validator {
     }
 
     pub(crate) fn sweep_disks(&self, earlier: &[PathBuf], check: impl Fn(&Store, &SimFs) + Sync) {
+        self.sweep_with(earlier, SimFs::make_unreadable, check);
+    }
+
+    pub(crate) fn sweep_with(
+        &self,
+        earlier: &[PathBuf],
+        harm: impl Fn(&SimFs, &Path, Range<usize>) + Sync,
+        check: impl Fn(&Store, &SimFs) + Sync,
+    ) {
         let sectors = sectors_since(&self.disk, earlier);
         assert!(!sectors.is_empty());
         sectors.par_iter().for_each(|(path, at)| {
@@ -96,7 +105,7 @@ impl Validator {
                     let disk = self.disk.copy();
                     let running =
                         is_running.then(|| disk.open_store(self.options.clone()).unwrap());
-                    disk.make_unreadable(path, at.clone());
+                    harm(&disk, path, at.clone());
                     check(&recover(&disk, &self.options, running), &disk);
                     check(&recover(&disk, &self.options, None), &disk);
                 });

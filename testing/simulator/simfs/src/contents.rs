@@ -39,6 +39,24 @@ impl Survives {
     }
 }
 
+/// How a sector goes bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SectorHarm {
+    /// All its bytes are zero.
+    Zeros,
+    /// One of its bits is wrong.
+    Flip,
+    /// Reads of it fail until it is written again.
+    Unreadable,
+    /// Reads and writes of it fail for good.
+    Dead,
+}
+
+impl SectorHarm {
+    /// Every kind.
+    pub const ALL: [Self; 4] = [Self::Zeros, Self::Flip, Self::Unreadable, Self::Dead];
+}
+
 /// One file. Copies share their memory until they change.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Contents {
@@ -138,6 +156,36 @@ impl Contents {
         }
         overwrite(Arc::make_mut(&mut self.bytes), offset, bytes);
         self.unsynced.push((offset, bytes.into()));
+    }
+
+    /// Durably writes over bytes that the file has. The device replaces a bad sector that is written whole.
+    pub(crate) fn rewrite(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        if touches(&self.unreadable, offset, bytes) {
+            if self.fails_writes {
+                return Err(Errno::IO.into());
+            }
+            if offset <= self.unreadable.start {
+                self.unreadable.start = self.unreadable.end.min(offset + bytes.len());
+            }
+        }
+        self.write_both(offset, bytes);
+        Ok(())
+    }
+
+    fn write_both(&mut self, offset: usize, bytes: &[u8]) {
+        self.write_device(offset, bytes);
+        overwrite(Arc::make_mut(&mut self.bytes), offset, bytes);
+    }
+
+    pub(crate) fn harm(&mut self, bytes: Range<usize>, harm: SectorHarm) {
+        match harm {
+            SectorHarm::Zeros => self.write_both(bytes.start, &vec![0; bytes.len()]),
+            SectorHarm::Flip => self.flip_bit(bytes.start.midpoint(bytes.end)),
+            SectorHarm::Unreadable | SectorHarm::Dead => {
+                self.unreadable = bytes;
+                self.fails_writes = harm == SectorHarm::Dead;
+            }
+        }
     }
 
     pub(crate) fn flip_bit(&mut self, offset: usize) {

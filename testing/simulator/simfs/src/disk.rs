@@ -96,6 +96,15 @@ impl Disk {
         self.sync_names(path.parent().unwrap_or(path));
     }
 
+    /// Durably removes a name, and makes no other change of names durable.
+    pub(crate) fn forget_name(&mut self, path: &Path) {
+        self.names.remove(path);
+        self.synced_names.remove(path);
+        for renaming in &mut self.unsynced {
+            renaming.iter_mut().filter(|(name, _)| name == path).for_each(|(_, node)| *node = None);
+        }
+    }
+
     pub(crate) fn sync_names(&mut self, folder: &Path) {
         for renaming in self.unsynced.extract_if(.., |names| names[0].0.parent() == Some(folder)) {
             apply(&mut self.synced_names, &renaming);

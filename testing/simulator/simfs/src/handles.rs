@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rustix::io::Errno;
 
-use crate::contents::{Contents, Survives, touches};
+use crate::contents::{Contents, SectorHarm, Survives, touches};
 use crate::disk::{Disk, Node};
 use crate::faults::{Call, Fate, Faults};
 
@@ -215,8 +215,55 @@ impl SimFs {
         self.0.lock().used_bytes()
     }
 
-    /// The names of all files, ascending.
+    /// Whether `path` is a file of a store's parity.
+    pub fn is_parity(path: &Path) -> bool {
+        path.to_string_lossy().contains(".parity")
+    }
+
+    /// The names of all files but those of parity, ascending.
     pub fn files(&self) -> Vec<PathBuf> {
+        self.all_files().into_iter().filter(|path| !Self::is_parity(path)).collect()
+    }
+
+    /// The names of the parity files of the file at `path`.
+    pub fn parity_of(&self, path: &Path) -> Vec<PathBuf> {
+        let start = format!("{}.parity", path.display());
+        self.all_files().into_iter().filter(|it| it.to_string_lossy().starts_with(&start)).collect()
+    }
+
+    /// The size of all parity files together.
+    pub fn parity_bytes(&self) -> u64 {
+        let parity = self.all_files().into_iter().filter(|path| Self::is_parity(path));
+        parity.map(|path| self.size(&path) as u64).sum()
+    }
+
+    /// Removes the parity of a file, under all of the file's names. Every harm but [`Self::harm_sector`] does that, so
+    /// that the harm reaches the store's recovery.
+    pub fn lose_parity(&self, path: &Path) {
+        let node = |path: &Path| self.0.lock().disk.node(path).ok();
+        for name in self.files().into_iter().filter(|name| node(name) == node(path)) {
+            self.remove_parity(&name);
+        }
+    }
+
+    fn remove_parity(&self, path: &Path) {
+        for parity in self.parity_of(path) {
+            self.0.lock().disk.forget_name(&parity);
+        }
+    }
+
+    /// Harms these bytes of a file in place, and leaves its parity as it is.
+    pub fn harm_sector(&self, path: &Path, bytes: Range<usize>, harm: SectorHarm) {
+        self.with_file(path, |contents| contents.harm(bytes, harm));
+    }
+
+    /// Whether the device can read all of a file.
+    pub fn is_readable(&self, path: &Path) -> bool {
+        self.with_file(path, |contents| contents.unreadable.is_empty())
+    }
+
+    /// The names of all files, ascending.
+    pub fn all_files(&self) -> Vec<PathBuf> {
         let state = self.0.lock();
         state
             .disk
@@ -253,6 +300,9 @@ impl SimFs {
 
     /// Makes every read that touches these bytes of a file fail with `EIO`, as a bad sector does.
     pub fn make_unreadable(&self, path: &Path, bytes: Range<usize>) {
+        if !bytes.is_empty() {
+            self.lose_parity(path);
+        }
         self.with_file(path, |contents| contents.unreadable = bytes);
     }
 
@@ -270,11 +320,13 @@ impl SimFs {
 
     /// Flips a bit in place, so that whoever has the file open, or a link to it, meets that.
     pub fn flip_bit(&self, path: &Path, offset: usize) {
+        self.lose_parity(path);
         self.with_file(path, |contents| contents.flip_bit(offset));
     }
 
     /// Flips a bit on the device, while the page cache keeps the sound byte.
     pub fn flip_bit_under_cache(&self, path: &Path, offset: usize) {
+        self.lose_parity(path);
         self.with_file(path, |file| file.write_device(offset, &[file.bytes()[offset] ^ 1]));
     }
 
@@ -294,8 +346,11 @@ impl SimFs {
         Self::with_disk(disk)
     }
 
-    /// Durably gives a name a file of its own with these bytes, or removes it.
+    /// Durably gives a name a file of its own with these bytes and no parity, or removes it.
     pub fn replace(&self, path: &Path, bytes: Option<Vec<u8>>) {
+        if !Self::is_parity(path) {
+            self.remove_parity(path);
+        }
         let disk = &mut self.0.lock().disk;
         let file = bytes.map(|bytes| Node::File(disk.new_file(Contents::durable(bytes))));
         disk.force_name(path, file);
@@ -474,8 +529,7 @@ impl File for SimFile {
 
     fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.fs.call(Call::Sync, |state| {
-            state.disk.contents(self.file).write_device(offset as usize, bytes);
-            Ok(())
+            state.disk.contents(self.file).rewrite(offset as usize, bytes)
         })
     }
 

@@ -13,7 +13,7 @@ mod layout;
 #[cfg(test)]
 mod tests;
 
-pub use contents::Survives;
+pub use contents::{SectorHarm, Survives};
 pub use handles::{SimFs, Traffic};
 pub use layout::{Holds, Record, StoreFile};
 pub use rustix::io::Errno;

@@ -20,7 +20,13 @@ pub(crate) fn synced_copy(disk: &SimFs) -> SimFs {
 }
 
 pub(super) fn files_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
-    let mut files = disk.files();
+    let mut files = with_parity_in(disk, folder);
+    files.retain(|path| !SimFs::is_parity(path));
+    files
+}
+
+fn with_parity_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
+    let mut files = disk.all_files();
     files.retain(|path| path.starts_with(&folder));
     files
 }
@@ -41,7 +47,7 @@ pub(super) fn is_within_bound(
 ) -> Verdict {
     let is_header_log = |file: &PathBuf| file.to_string_lossy().contains("/headers.");
     let (header_log, files): (Vec<_>, Vec<_>) =
-        files_in(disk, SimFs::STORE).into_iter().partition(is_header_log);
+        with_parity_in(disk, SimFs::STORE).into_iter().partition(is_header_log);
     // It comes on top, with a sector for each 50 blocks in each of its two files.
     let header_bytes: usize = header_log.iter().map(|file| disk.size(file)).sum();
     if header_bytes > 2 * 4096 * (head as usize / 50 + 1) {
@@ -113,7 +119,7 @@ pub(super) fn break_sector(disk: &SimFs, rng: &mut SeededRng) -> Option<PathBuf>
 /// Gives the store the files of `backup` in the place of its own, as an operator's copy does.
 pub(super) fn restore(disk: &SimFs, backup: &str) {
     files_in(disk, SimFs::STORE).iter().for_each(|path| disk.replace(path, None));
-    for path in files_in(disk, backup) {
+    for path in with_parity_in(disk, backup) {
         let name = path.strip_prefix(backup).expect("it is in that folder");
         disk.replace(&Path::new(SimFs::STORE).join(name), Some(disk.read(&path)));
     }

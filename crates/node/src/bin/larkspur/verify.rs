@@ -23,6 +23,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         ensure_has_newest_state(store).with_context(|| {
             format!("the state of block {} is sound, but is not the newest", audit.header.number)
         })?;
+        report_parity(store)?;
         Ok(audit)
     })?;
     let datadir = args.source.datadir();
@@ -45,6 +46,24 @@ pub(crate) fn check_device(state: &Path) -> Result<()> {
         Err(Error::Damaged(why)) => Err(DamagedOnDisk(why).into()),
         checked => checked.context("cannot read the store from the disk"),
     }
+}
+
+/// Warns of files that the next bad sector could cost data. The root is sound all the same.
+fn report_parity(store: &Store) -> Result<()> {
+    let check = store.check_parity().context("cannot read the store's parity from the disk")?;
+    if !check.unlike_parity.is_empty() {
+        note!(
+            "warning: the disk has a bad sector in these files or in their parity: {}. Nothing is lost, and the node's scrub mends that",
+            check.unlike_parity.join(", ")
+        );
+    }
+    if !check.without_parity.is_empty() {
+        note!(
+            "warning: {} of the store's files have no parity yet; a running node makes it",
+            check.without_parity.len()
+        );
+    }
+    Ok(())
 }
 
 /// Prints what has been verified.

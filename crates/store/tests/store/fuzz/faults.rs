@@ -59,6 +59,7 @@ impl Life {
         }
         if self.features.full_disk.hits(&mut self.rng) {
             let room = self.some_calls() * 100;
+            self.may_lack_parity = true;
             self.disk.set_capacity(Some(self.disk.used_bytes() + room));
             is_faulty = true;
         }

@@ -30,6 +30,8 @@ pub(super) struct Life {
     pub held: Option<u64>,
     /// Whether its files may have damage that no repair has dropped.
     pub is_harmed: bool,
+    /// Whether harm or a full disk may have left a file without parity.
+    pub may_lack_parity: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
     /// The newest root that a kill may cost: the base when it was last told to free all room, in this opening.
@@ -53,6 +55,7 @@ pub(super) fn live(seed: u64, features: Features) {
         declared: None,
         held: None,
         is_harmed: false,
+        may_lack_parity: false,
         is_block_log_harmed: false,
         last_without_undo: None,
         is_replayable: false,
@@ -64,7 +67,9 @@ pub(super) fn live(seed: u64, features: Features) {
     while life.steps_left > 0 {
         let store = life.open(found_damage);
         found_damage = life.run(store);
+        life.assert_outlasts_a_bad_sector();
         life.suffer_while_closed();
+        life.may_lack_parity |= life.is_harmed;
         if life.features.restore.is_some_and(|restore| restore.hits(&mut life.rng)) {
             life.disk = life.disk.copy_unsynced();
             // Only the store is opened, so a power cut may take the copy of the backup.

@@ -9,6 +9,7 @@
 //! `RAYON_NUM_THREADS` says how many seeds run at once. A seed without readers or backups repeats
 //! exactly, and one with them nearly.
 
+mod bad_sector;
 mod chain;
 mod checks;
 mod faults;

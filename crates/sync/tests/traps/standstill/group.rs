@@ -1,5 +1,6 @@
 //! Several nodes that have only each other, on a chain that stands still.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use larkspur_serve::{RecentPieces, answer_while_joining};
@@ -45,13 +46,25 @@ pub(super) fn damage(node: &mut Joiner, harm: impl FnOnce(&SimFs)) {
 
 /// Spoils every record of the log that `is_lost`, by what it holds and whether it is a delta.
 pub(super) fn lose(disk: &SimFs, is_lost: impl Fn(Holds, bool) -> bool) {
+    for (file, at) in last_bytes(disk, is_lost) {
+        disk.flip_bit(&file, at);
+    }
+}
+
+/// The last byte of each such record, in the order of the log.
+pub(super) fn last_bytes(
+    disk: &SimFs,
+    is_lost: impl Fn(Holds, bool) -> bool,
+) -> Vec<(PathBuf, usize)> {
+    let mut places = Vec::new();
     for file in disk.files().iter().filter(|file| file.extension() == Some("log".as_ref())) {
         for record in StoreFile::sound_records(disk, file) {
             if is_lost(record.holds(), record.payload[0] == 2) {
-                disk.flip_bit(file, record.at.end - 1);
+                places.push((file.clone(), record.at.end - 1));
             }
         }
     }
+    places
 }
 
 pub(super) fn lose_blocks(disk: &SimFs) {

@@ -5,13 +5,13 @@ mod group;
 use std::path::PathBuf;
 
 use alloy_primitives::B256;
-use larkspur_simfs::{Holds, StoreFile};
+use larkspur_simfs::{Holds, SectorHarm, StoreFile};
 use larkspur_trie::{Outline, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use self::group::{Group, damage, is_at, lose, lose_blocks, node};
+use self::group::{Group, damage, is_at, last_bytes, lose, lose_blocks, node};
 use crate::blocks::submit_real;
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
 use crate::joiner::Joiner;
@@ -192,8 +192,31 @@ fn they_do_so_if_the_block_between_them_sets_all_of_those_slots() {
 }
 
 #[test]
+fn two_nodes_that_could_not_mend_each_other_are_each_mended_by_their_own_parity() {
+    let mut chain = chain();
+    let mut nodes = [node(&chain, PAGE_BYTES), node(&chain, PAGE_BYTES)];
+    chain.offers_blocks = true;
+    chain.delete_slot(GIANT, (1..).map(hashed).find(|key| key[0] == 0x33).unwrap());
+    nodes[1].finish(&chain);
+    for (node, (tree, byte)) in nodes.iter_mut().zip([(STORAGE, 0x33), (Tree::Accounts, 0x80)]) {
+        let (options, head) = (node.options.clone(), node.store().head());
+        node.restart(|disk| {
+            let (file, at) = last_bytes(disk, |it, _| is_under(it, tree, &[byte])).pop().unwrap();
+            let start = at / PAGE_BYTES * PAGE_BYTES;
+            let sector = start..disk.size(&file).min(start + PAGE_BYTES);
+            disk.harm_sector(&file, sector, SectorHarm::Zeros);
+            disk.open_store(options).unwrap()
+        });
+        assert_eq!(Some(node.store().audit(|_| {}).unwrap().header), head);
+    }
+    Group::new(nodes).finish(&chain);
+}
+
+/// Each has lost the parity of those pages too.
+#[test]
 #[should_panic(expected = "stuck at [None, None]")]
-fn known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots() {
+fn known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots()
+ {
     let (chain, mut group) = a_block_of_slots_apart(0x33, Chain::delete_slot);
     group.finish(&chain);
 }

@@ -1,0 +1,240 @@
+//! Making parity for a file of records that is already on the disk, and for a copy of one.
+//!
+//! Every record is checked first, and mended if the file's old parity can do that. Bytes that are no sound record are
+//! taken as they are, so that the records beside them are protected. No mend can make a record of those bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::device::OnDevice;
+use super::folder::{Folder, Name};
+use super::header::{HEADER_BYTES, Header};
+use super::log::Log;
+use super::parity::NewParity;
+use super::record::LogPosition;
+use super::scan::{Checked, Scanner};
+use super::system::File;
+use crate::Result;
+use crate::error::unless_damaged;
+
+/// How much is copied at a time.
+const COPY_BYTES: usize = 1 << 20;
+
+/// What is read between two calls of `go_on`. That is sixteen times a scrub's pace, since the file has no protection
+/// until all of it has been read.
+const ROUND_BYTES: u64 = 16 << 20;
+
+/// The first bytes of a file of records.
+#[derive(Clone, Copy)]
+pub(super) struct RecordFile<'a> {
+    pub name: Name,
+    pub file: &'a Arc<dyn File>,
+    /// The salt of its store.
+    pub salt: u64,
+    pub len: u64,
+}
+
+impl Folder {
+    /// Shows `visit` all of `source` in order, for as long as `visit` returns true. Returns whether it always has.
+    fn check_records(
+        &self,
+        source: RecordFile<'_>,
+        mut visit: impl FnMut(Checked<'_>) -> Result<bool>,
+    ) -> Result<bool> {
+        let RecordFile { name, file, salt, len } = source;
+        let header = Header::read(self, file)?.map(|header| header.encode());
+        let header = match header.as_deref().filter(|_| len >= HEADER_BYTES.into()) {
+            Some(bytes) => Checked::Sound(bytes),
+            None => Checked::Garbage(0..len.min(HEADER_BYTES.into())),
+        };
+        let mut goes_on = visit(header)?;
+        let number = if let Name::Log(number) = name { number } else { 0 };
+        let start = LogPosition { file: number, offset: HEADER_BYTES };
+        let mut scanner = Scanner::new(self, file, salt, start, len);
+        while goes_on && let Some(checked) = scanner.next_bytes()? {
+            goes_on = visit(checked)?;
+        }
+        Ok(goes_on)
+    }
+
+    /// Durably copies `source` to a new file `name` in the folder `to`, with parity. A sector that can be neither read
+    /// nor mended becomes zeros: it may well hold only garbage, and otherwise zeros are as much damage.
+    pub(super) fn copy(&self, source: RecordFile<'_>, to: &Self, name: Name) -> Result<()> {
+        let copy = to.create(name)?;
+        let mut parity = NewParity::create(to, name)?;
+        let mut offset = 0;
+        let mut waiting = Vec::new();
+        let mut push = |bytes: &[u8]| {
+            waiting.extend_from_slice(bytes);
+            let end = offset + waiting.len() as u64;
+            if waiting.len() >= COPY_BYTES || end == source.len {
+                copy.write_at(&waiting, offset)?;
+                parity.push(&waiting)?;
+                waiting.clear();
+                offset = end;
+            }
+            Ok(true)
+        };
+        self.check_records(source, |checked| match checked {
+            Checked::Sound(bytes) => push(bytes),
+            Checked::Garbage(bytes) => for_each_chunk(bytes, |buffer, offset| {
+                self.read_until_sure(|| self.read_or_zeros(source.file, buffer, offset))?;
+                push(buffer)
+            }),
+        })?;
+        copy.sync()?;
+        if source.len == 0 { parity.give_up() } else { parity.finish().map(drop) }
+    }
+
+    /// Durably prepares new parity for `source`, and returns whether that is there to be [adopted](Self::adopt_next_parity).
+    /// It is not if a read fails, or if the file has damage which its old parity may mend once other sectors are back.
+    fn prepare_parity(&self, source: RecordFile<'_>, go_on: &dyn Fn() -> bool) -> Result<bool> {
+        let mut parity = NewParity::next(self, source.name)?;
+        let mut read_bytes = 0;
+        let mut push = |bytes: &[u8]| {
+            parity.push(bytes)?;
+            let round = read_bytes / ROUND_BYTES;
+            read_bytes += bytes.len() as u64;
+            Ok(read_bytes / ROUND_BYTES == round || go_on())
+        };
+        let is_whole =
+            self.check_records(source, |checked| match checked {
+                Checked::Sound(bytes) => push(bytes),
+                Checked::Garbage(Range { start: 0, .. }) => Ok(false),
+                Checked::Garbage(bytes) if self.may_have_parity_at(source.file, bytes.start)? => {
+                    Ok(false)
+                }
+                Checked::Garbage(bytes) => for_each_chunk(bytes, |buffer, offset| {
+                    match unless_damaged(self.read(source.file, buffer, offset))? {
+                        Some(()) => push(buffer),
+                        None => Ok(false),
+                    }
+                }),
+            })?;
+        if !is_whole {
+            return parity.give_up().map(|()| false);
+        }
+        parity.finish()
+    }
+
+    /// Gives `source` parity, unless all of it has that. No other thread may rename or remove the file.
+    pub(super) fn protect(&self, source: RecordFile<'_>) -> Result<()> {
+        if self.protected_bytes(source.file)? < Some(source.len)
+            && self.prepare_parity(source, &|| true)?
+        {
+            self.adopt_next_parity(source.name)?;
+        }
+        Ok(())
+    }
+}
+
+/// Calls `visit` with a buffer for each part of `bytes`, and its offset, for as long as `visit` returns true.
+fn for_each_chunk(
+    bytes: Range<u64>,
+    mut visit: impl FnMut(&mut [u8], u64) -> Result<bool>,
+) -> Result<bool> {
+    for offset in bytes.clone().step_by(COPY_BYTES) {
+        if !visit(&mut vec![0; COPY_BYTES.min((bytes.end - offset) as usize)], offset)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl Log {
+    /// Finishes the parity of the file in which a log ends that has just been opened. After a crash that file may have
+    /// whole writes which no sync has protected, and which are about to be relied on.
+    pub(super) fn protect_last_file(&self) -> Result<()> {
+        let end = self.end();
+        let Some(file) = self.file(end.file) else { return Ok(()) };
+        let folder = self.folder();
+        folder.read_until_sure(|| {
+            // An older format must get no new file before its mark has been renewed.
+            if Header::read(folder, &file)?.is_none_or(|header| !header.has_parity()) {
+                return Ok(());
+            }
+            // Writes that are being rolled back are read by every opening until the mark has moved.
+            let marked = folder.mark_copies()?.newest().map_or(end, |mark| mark.position);
+            let last = end.max(marked).min(LogPosition { offset: u32::MAX, ..end });
+            let len = file.size()?.min(last.offset.into());
+            folder.protect(RecordFile {
+                name: Name::Log(end.file),
+                file: &file,
+                salt: self.salt(),
+                len,
+            })
+        })
+    }
+
+    /// The files that should have parity and will not grow again, newest first.
+    fn ended_files(&self) -> Result<Vec<(Name, Arc<dyn File>)>> {
+        let mut files = Vec::new();
+        for name in [Name::Snapshot, Name::BaseSnapshot] {
+            if let Some(file) = self.folder().open(name)?
+                && file.size()? > 0
+            {
+                files.push((name, file));
+            }
+        }
+        let logs = self.files();
+        let ended = logs.range(..self.first_open_file()).rev();
+        files.extend(ended.map(|(number, file)| (Name::Log(*number), file.clone())));
+        Ok(files)
+    }
+
+    /// The ended files whose parity is missing or unfinished. It reads one entry for each file.
+    pub(crate) fn files_without_parity(&self) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        for (name, file) in self.ended_files()? {
+            if self.folder().protected_bytes(&file)?.is_none()
+                && !self.is_head_of_another(name, &file)?
+            {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Whether a read-only log ends in this file, and the file's writer has protected it up to there and not ended it.
+    fn is_head_of_another(&self, name: Name, file: &Arc<dyn File>) -> Result<bool> {
+        let end = self.end();
+        Ok(self.folder().is_read_only()
+            && name == Name::Log(end.file)
+            && (end.offset <= HEADER_BYTES
+                || self.folder().may_have_parity_at(file, u64::from(end.offset) - 1)?))
+    }
+
+    /// The ended files that have parity, and do not agree with it on the device. It reads all of both.
+    pub(crate) fn files_unlike_parity(&self, go_on: &dyn Fn() -> bool) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        for (name, file) in self.ended_files()? {
+            if !self.folder().agrees_with_parity(&file, go_on)?
+                && self.folder().protected_bytes(&file)?.is_some()
+            {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Reads the ended file `name` from the device, mends what its parity can, and then makes its parity afresh.
+    /// Returns whether it has. It gives up if `go_on` returns false, or if the writer removes or replaces the file.
+    pub(crate) fn renew_parity(&self, name: Name, go_on: &dyn Fn() -> bool) -> Result<bool> {
+        let folder = self.folder();
+        let Some(file) = folder.open(name)? else { return Ok(false) };
+        let file = OnDevice::of(&file);
+        let source = RecordFile { name, file: &file, salt: self.salt(), len: file.size()? };
+        if !folder.prepare_parity(source, go_on)? {
+            return Ok(false);
+        }
+        let _names = self.lock_names();
+        let Some(now) = folder.open(name)? else {
+            return folder.remove_parity(name).map(|()| false);
+        };
+        let is_same = Header::read(folder, &now)? == Header::read(folder, &file)?;
+        if is_same {
+            folder.adopt_next_parity(name)?;
+        }
+        Ok(is_same)
+    }
+}
