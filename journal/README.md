@@ -117,6 +117,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Hashing and the store
 
+- [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)
 - [Damaged nodes mend each other by comparing their copies](mending-each-other.md)

@@ -10,8 +10,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | bug | test |
 |---|---|
 | [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md) | `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete` |
-| [Two damaged nodes do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots` |
-| [A bad page that no saved block covers costs the root](damage/bad-sector-in-a-live-page.md) | `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root` |
+| [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
@@ -23,6 +22,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |
+| [A heal of a quarter of one large tree passes the size limit by its parity](../parity.md#what-is-left) | `known_issue_a_heal_of_a_quarter_of_one_large_tree_fits_under_the_size_limit_with_its_parity` |
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |

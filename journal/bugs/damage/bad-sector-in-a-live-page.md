@@ -1,6 +1,6 @@
 # One bad sector in a live page costs the root
 
-Partly fixed. Found by a review.
+Overturned: [parity](../../parity.md) has been built, and fixes this. What follows is what recovery does without parity. Found by a review.
 
 ## How it showed
 
@@ -65,6 +65,6 @@ See the decision. The search is made only on a node that has confirmed a block. 
 
 ## Test
 
-`nor_does_one_once_a_snapshot_has_followed_them`, `a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk`, and for what is left `known_issue_no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, in `crates/store/tests/store/last_writes.rs` and `older_pages.rs`.
+`nor_does_one_once_a_snapshot_has_followed_them`, `a_sector_costs_the_root_only_if_a_key_or_a_code_is_nowhere_else_on_the_disk`, and `no_sector_that_is_older_than_the_saved_blocks_costs_the_root`, in `crates/store/tests/store/last_writes.rs` and `older_pages.rs`.
 
 `a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split` and the three tests after it, in `older_pages.rs`.

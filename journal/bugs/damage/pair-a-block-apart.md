@@ -1,6 +1,6 @@
 # Two damaged nodes that were a block apart never mended each other
 
-Partly fixed. Found by a tester of the core, on real nodes.
+Partly fixed. What is left now takes damage that [parity](../../parity.md) cannot mend, on both nodes. Found by a tester of the core, on real nodes.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ Block 4 could still be worked out: the rebuilder would have to try, in each acco
 
 ## Test
 
-`so_do_two_that_have_lost_an_account_and_some_of_its_slots`, and for what is left `known_issue_they_do_so_if_the_block_between_them_has_changed_the_lost_slots`, in `crates/sync/tests/traps/standstill/`.
+`so_do_two_that_have_lost_an_account_and_some_of_its_slots`, and for what is left `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots`, in `crates/sync/tests/traps/standstill/`.

@@ -19,7 +19,7 @@ use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
 use super::note::Note;
 use super::parity::HeadParity;
-use super::record::{self, Location, LogPosition, RecordKind};
+use super::record::{Location, LogPosition, RecordKind};
 use super::records::Records;
 use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};

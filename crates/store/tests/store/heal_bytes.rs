@@ -192,7 +192,7 @@ fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_t
         let new_slots = (0..15_000).map(key);
         commit(&mut source, [change(B256::repeat_byte(0xff), new_slots, &[1; 32])]);
         store.make_room_to_heal_to(u64::MAX, || true).unwrap();
-        disk.set_capacity(Some(store.stored_bytes() * 7 / 5));
+        disk.set_capacity(Some(store.stored_bytes() * 7 / 5 + disk.parity_bytes()));
         case.pass(&source, &mut store, |_| {});
         assert!(!store.has_base());
     });
