@@ -95,8 +95,7 @@ impl Maintenance {
         let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
         // Compacting harder would only slow a heal that is too large to fit beside its base, by more than its parity.
         if writer.meta().position.pinned_end().is_some()
-            && bytes.saturating_sub(garbage_bytes(writer))
-                > writer.options().with_parity(limit_bytes)
+            && bytes.saturating_sub(garbage_bytes(writer) + self.parity_bytes(writer)) > limit_bytes
         {
             return (Pressure::None, CompactionMode::Routine);
         }
