@@ -17,6 +17,11 @@ impl Encoder {
         Self { heading: Heading::first(sector_bytes), buffer: Vec::new(), entries: Vec::new() }
     }
 
+    /// Takes the memory for a whole stripe at once, so that no later write needs any for it.
+    pub(super) fn reserve_stripe(&mut self) {
+        self.buffer.reserve_exact(self.heading.full_stripe_bytes());
+    }
+
     pub(super) fn push(&mut self, bytes: &[u8]) {
         self.push_with(bytes.len(), |start, out| out.copy_from_slice(&bytes[start..][..out.len()]));
     }
@@ -41,7 +46,8 @@ impl Encoder {
             let start = self.heading.len;
             let end = stripe_bytes.min(start + len - done);
             if self.buffer.len() < end {
-                self.buffer.reserve_exact(end.next_power_of_two() - self.buffer.len());
+                let room = end.next_power_of_two().min(stripe_bytes);
+                self.buffer.reserve_exact(room - self.buffer.len());
                 self.buffer.resize(end, 0);
             }
             copy(done, &mut self.buffer[start..end]);

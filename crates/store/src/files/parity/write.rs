@@ -147,6 +147,7 @@ impl HeadParity {
         let whole = create(WHOLE)?;
         let tails = [(create(TAILS[0])?, 0), (create(TAILS[1])?, 0)];
         let mut encoder = Encoder::new(folder.sector_bytes);
+        encoder.reserve_stripe();
         encoder.push(header);
         Ok(Self {
             folder: folder.clone(),
