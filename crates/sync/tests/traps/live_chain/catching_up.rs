@@ -15,7 +15,8 @@ use crate::lost_blocks::blocks_sent;
 fn a_node_that_is_catching_up_by_blocks_or_by_a_heal_asks_for_no_more_peers() {
     for seconds in [100, 140] {
         let mut live = back_after(seconds, 200);
-        live.run(5, |joiner| !joiner.answered.is_empty()).unwrap();
+        let is_for_links = |it: &Exchange| matches!(it.request, Request::GetAncestors { .. });
+        live.run(5, |joiner| !joiner.answered.iter().all(is_for_links)).unwrap();
         live.turn();
         live.run(60, |joiner| joiner.needs_peers || is_synced(joiner)).unwrap();
         assert!(is_synced(&live.joiner), "it asked for peers, {seconds} roots behind");
