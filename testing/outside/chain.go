@@ -391,6 +391,6 @@ func (c *chain) add(state *trie.Trie, changes map[hash][]any, codes [][]byte) {
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocks = append(c.blocks, block{next, next.hash(), int64(next.TimeMs), body, c.removedBytes})
+	c.blocks = append(c.blocks, block{next, next.hash(), int64(next.TimeMs - c.aheadMs.Load()), body, c.removedBytes})
 	c.removedBytes = 0
 }

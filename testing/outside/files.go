@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -83,6 +84,17 @@ func (n *node) give(c *chain, way string) {
 	}
 }
 
+// willGiveUp has the node's next start give up its block. Until then it may say that it waits for that.
+func (n *node) willGiveUp(own block) {
+	n.begin("unlinked")
+	n.begin("equivocation")
+	const flag = "--give-up-block"
+	if at := slices.Index(n.flags, flag); at >= 0 {
+		n.flags = slices.Delete(n.flags, at, at+2)
+	}
+	n.flags = append(n.flags, flag, own.hash().Hex())
+}
+
 // healsSlowly keeps state from the node while the chain that it must follow passes the one that it holds, and then lets it heal.
 func (l *link) healsSlowly(c *chain, server *node, after string) {
 	n := l.joiner
@@ -121,9 +133,11 @@ func trustStrangers(name, way string) {
 	n.reaches(c, "recovers", "its start")
 
 	l.withheld.Store(true)
+	n.willGiveUp(c.head())
 	n.give(wrong, way)
 	l.healsSlowly(wrong, stranger, "it was given a wrong file")
 	l.withheld.Store(true)
+	n.willGiveUp(wrong.head())
 	n.give(c, way)
 	n.expect("branch", !n.offer(wrong, wrong.extend(1)), "under the right file it takes no block of the wrong one")
 	l.healsSlowly(c, honest, "the right file was put back")
@@ -155,6 +169,7 @@ func rehearseRestart(name, way string) {
 	n.hand(rehearsed, 4)
 	n.reaches(rehearsed, "revived", "a restart of its network")
 	l.withheld.Store(true)
+	n.willGiveUp(rehearsed.head())
 	n.give(c, way)
 	n.expect("branch", !n.offer(rehearsed, rehearsed.extend(1)), "under the right file it takes no block of the rehearsal")
 	l.healsSlowly(c, honest, "the right file was put back")

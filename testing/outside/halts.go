@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -224,7 +223,6 @@ func holdTheLoser() {
 	n.begin("equivocation")
 	n.start()
 	n.load()
-	flags := n.flags
 	for _, meanwhile := range []func(){func() {}, n.restart} {
 		n.recovers(c, "two headers for one number")
 		for standStill(c, []*node{n}); (c.head().Number+1)%epochSize == 0; standStill(c, []*node{n}) { // a second handover would be a second history
@@ -248,7 +246,7 @@ func holdTheLoser() {
 		})
 		n.refuses(c, "equivocation")
 		n.audit(loser, second.Number)
-		n.flags = append(slices.Clone(flags), "--give-up-block", second.hash().Hex())
+		n.willGiveUp(second)
 		n.restart()
 		allGoOn(c, []*node{n}, "twice", "its operator gave up the block that lost")
 		n.mustFollow(c, 0)
