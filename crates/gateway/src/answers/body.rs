@@ -120,6 +120,24 @@ impl Chain<'_> {
         body
     }
 
+    /// Fetches the bodies of these blocks together. A failure is met again when a body is wanted.
+    pub(super) fn prefetch_bodies(&self, mut blocks: Vec<&Link>) -> Result<()> {
+        blocks.retain(|it| {
+            self.caches.bodies.get(it.hash).is_none()
+                && self.caches.unencodable.get(&it.hash).is_none()
+        });
+        if blocks.len() < 2 {
+            return Ok(());
+        }
+        let calls = blocks.iter().map(|it| (BY_HASH, json!([it.hash, true])));
+        for (block, text) in blocks.iter().zip(self.source()?.texts(calls.collect())) {
+            if let Ok(Ok(body)) = text.map(|text| self.prove_body(block, text.get())) {
+                self.caches.bodies.keep(block.hash, body);
+            }
+        }
+        Ok(())
+    }
+
     /// The node's own JSON of a block is all of its body if that has no transactions.
     fn body_at_hand(&self, block: &Link) -> Option<Body> {
         if block.header().ok()?.transactions_root != EMPTY_ROOT_HASH {

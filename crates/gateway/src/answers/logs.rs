@@ -100,7 +100,14 @@ impl Chain<'_> {
     fn search(&self, blocks: &[Arc<Link>], first: u64, filter: &Filter) -> Result<String> {
         let mut list = String::from("[");
         for some in blocks.chunks(BLOCKS_AT_ONCE) {
-            for (link, receipts) in some.iter().zip(self.receipts_of_all(some)?) {
+            let mut matching = Vec::from_iter(some.iter().zip(self.receipts_of_all(some)?));
+            // Only a log's transaction hash needs the body, and a busy chain's blooms allow much that is not there.
+            matching.retain(|(_, receipts)| {
+                let mut logs = receipts.0.iter().flat_map(|it| it.logs());
+                logs.any(|log| filter.matches(log.address, log.topics()))
+            });
+            self.prefetch_bodies(matching.iter().map(|(link, _)| link.as_ref()).collect())?;
+            for (link, receipts) in matching {
                 self.append_logs(link, &receipts, filter, &mut list)?;
                 if list.len() > MAX_ANSWER_BYTES && link.number == first {
                     return Err(SourceError::TooLarge(GET_LOGS).into());
@@ -120,11 +127,6 @@ impl Chain<'_> {
         filter: &Filter,
         list: &mut String,
     ) -> Result<()> {
-        // Only a log's transaction hash needs the body, and a busy chain's blooms allow much that is not there.
-        let mut logs = receipts.0.iter().flat_map(|it| it.logs());
-        if !logs.any(|log| filter.matches(log.address, log.topics())) {
-            return Ok(());
-        }
         let body = self.body(link)?;
         let executed = Executed::new(link, &body, receipts)?;
         for log in executed.logs().filter(|it| filter.matches(it.address, it.topics)) {
