@@ -3,7 +3,7 @@
 use alloy_consensus::Header;
 use alloy_primitives::{Address, B256};
 use larkspur_gateway::Upstream;
-use larkspur_gateway::answers::{AnswerError, BlockRef, Filter, Unproved};
+use larkspur_gateway::answers::{AnswerError, Answers, BlockRef, Filter, Unproved};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -136,5 +136,21 @@ fn a_chain_with_headers_types_or_blob_prices_of_its_own_is_passed_on_only_from_a
                 *field = json!(value);
             }
         });
+    }
+}
+
+#[test]
+fn proved_blocks_are_kept_only_within_the_bound() {
+    let chain = chain_of(CHAIN_ID, 100);
+    for (memory_bytes, keeps_all) in [(64 << 10, false), (8 << 20, true)] {
+        let answers = Answers::new(CHAIN_ID, false, memory_bytes);
+        let (node, source) =
+            (Node { answers, recorded: 8_191, ..Node::at(&chain) }, Source::of(&chain));
+        let search =
+            || node.ask(&source, |it| it.logs_in_range(1..=100, &Filter::default())).unwrap();
+        let logs = search();
+        source.calls.take();
+        assert_eq!(search(), logs);
+        assert_eq!(source.calls.take().is_empty(), keeps_all);
     }
 }

@@ -37,7 +37,7 @@ fn grow(model: &mut Model, count: u64, value: u64) {
     for _ in 0..count {
         let number = model.blocks.len();
         let mut transactions = Vec::new();
-        for (key, sent) in [(1, 1), (2, 2)].into_iter().filter(|_| number % 4 != 0) {
+        for (key, sent) in [(1, 1), (2, 2)].into_iter().filter(|_| !number.is_multiple_of(4)) {
             let next = model.nonce(sender(key), number - 1);
             transactions
                 .extend((next..next + sent).map(|nonce| sign(model.chain_id, key, nonce, value)));

@@ -42,7 +42,7 @@ fn a_window_of_blocks_with_14_000_transactions_fits() {
 }
 
 #[test]
-fn so_do_a_receipt_and_a_block_of_many_small_parts() {
+fn a_receipt_and_a_block_of_many_small_parts_fit_in_the_least_memory() {
     let it = with_the_least_memory();
     let logs = vec![json!({ "data": "0x" }); 500_000];
     it.source.reply_to("eth_getTransactionReceipt", json!({ "result": { "logs": logs } }));
