@@ -31,6 +31,8 @@ pub enum SourceError {
     OutOfTime,
     #[error("limits its calls, and this client has used its share: ask again later")]
     OverShare,
+    #[error("takes no calls for now: it has answered with HTTP status 429")]
+    Paused,
     #[error("has yet to give all headers that lead to block {0}: ask again")]
     SlowToLink(u64),
     #[error("has fallen behind: its head is block {now}, and was block {before}")]

@@ -1,7 +1,7 @@
 //! The header in a root source's JSON of a block.
 
 use alloy_consensus::{Header as EthHeader, Sealed};
-use alloy_primitives::{B256, Sealable, U64};
+use alloy_primitives::{B256, Sealable, U64, keccak256};
 use larkspur_chain::{Header, TrustedHeader};
 use serde::Deserialize;
 use serde_json::Value;
@@ -23,10 +23,12 @@ struct Named {
 /// They do not if the source has altered one, or if the chain's headers have fields that Ethereum's lack.
 pub fn hashed_header(block: &Value) -> Option<Sealed<EthHeader>> {
     let named = B256::deserialize(block.get("hash")?).ok()?;
+    let header = EthHeader::deserialize(block).ok()?;
+    let encoded = alloy_rlp::encode(&header);
     // The encoding has no names, so JSON that gives a value to a later optional field has the same hash.
-    let encoded = alloy_rlp::encode(EthHeader::deserialize(block).ok()?);
-    let header = alloy_rlp::decode_exact::<EthHeader>(encoded).ok()?.seal_slow();
-    (header.hash() == named).then_some(header)
+    let has_true_names =
+        alloy_rlp::decode_exact::<EthHeader>(&encoded).is_ok_and(|it| it == header);
+    (has_true_names && keccak256(&encoded) == named).then(|| header.seal_unchecked(named))
 }
 
 /// The node's header for `block`, which keeps all of the JSON. This checks no hash.

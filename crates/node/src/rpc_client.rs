@@ -53,13 +53,6 @@ pub enum CallError {
     TooLarge(&'static str),
 }
 
-impl CallError {
-    /// What a call fails with while the endpoint wants none.
-    pub(crate) fn paused() -> Self {
-        Self::Unreachable(ureq::Error::StatusCode(StatusCode::TOO_MANY_REQUESTS.into()))
-    }
-}
-
 #[derive(Deserialize)]
 struct Reply<'a> {
     #[serde(borrow, default, deserialize_with = "present")]

@@ -208,12 +208,12 @@ fn a_trusted_source_is_still_held_to_the_roots() {
 
 /// A header's encoding has no names, so both spellings have one hash.
 #[test]
-fn a_field_of_a_header_that_is_given_under_a_later_name_keeps_its_own() {
+fn a_header_with_a_field_under_a_later_fields_name_does_not_count_as_hashed() {
     let right = chain_of(CHAIN_ID, 1).head().with_hashes();
     let mut renamed = right.clone();
     renamed["requestsHash"] = renamed["parentBeaconBlockRoot"].take();
     let json = |block| header_json(&vouched_header(block, CHAIN_ID).unwrap());
-    assert_eq!(json(&renamed), json(&right));
+    assert_eq!(json(&renamed), None);
     assert_eq!(json(&right).unwrap()["parentBeaconBlockRoot"], right["parentBeaconBlockRoot"]);
 }
 

@@ -84,9 +84,12 @@ impl RootSources {
     ) -> Result<Box<RawValue>, SourceError> {
         let source = self.at(self.in_use.lock().clone()?);
         if source.is_reserved.load(SeqCst) {
-            return Err(source.explain(CallError::paused()));
+            return Err(SourceError::Paused);
         }
-        source.call_for("clients", method, params)
+        source.call_for("clients", method, params).map_err(|failure| match failure {
+            CallError::Unreachable(ureq::Error::StatusCode(429)) => SourceError::Paused,
+            failure => source.explain(failure),
+        })
     }
 }
 
@@ -116,11 +119,11 @@ impl RootSource {
         purpose: &str,
         method: &'static str,
         params: Value,
-    ) -> Result<T, SourceError> {
+    ) -> Result<T, CallError> {
         if self.client.pause_left().is_zero() {
             CALLS.with_label_values(&[method, purpose]).inc();
         }
-        self.client.call(method, params).map_err(|failure| self.explain(failure))
+        self.client.call(method, params)
     }
 
     pub(crate) fn explain(&self, failure: CallError) -> SourceError {
@@ -148,7 +151,7 @@ impl RootSource {
 
 impl Upstream for RootSource {
     fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
-        self.call_for("following", method, params)
+        self.call_for("following", method, params).map_err(|failure| self.explain(failure))
     }
 
     fn call_all(&self, calls: Vec<(&'static str, Value)>) -> Vec<Result<Value, SourceError>> {

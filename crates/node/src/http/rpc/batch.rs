@@ -391,10 +391,10 @@ impl Batch {
         if matches!(error, Error::Gateway(error) if error.may_pass_soon()) {
             return self.holds.next().filter(|hold| Instant::now() + *hold < self.deadline);
         }
-        let pause = self.rpc.source.gateway().pause_left();
-        if pause.is_zero() || !matches!(error, Error::RootSource(SourceError::Unreachable(_))) {
+        if !matches!(error, Error::RootSource(SourceError::Paused)) {
             return None;
         }
+        let pause = self.rpc.source.gateway().pause_left();
         if !self.has_source_answered {
             self.arrival_time_left = self.arrival_time_left.checked_sub(pause)?;
         }

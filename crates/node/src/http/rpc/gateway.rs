@@ -20,6 +20,9 @@ use crate::{RootSources, SourceSettings};
 /// No call to the source is begun after this. With the 5 s that the last may take, it is the time of one request.
 const PROOF_TIME: Duration = Duration::from_secs(24);
 
+/// Each wait then uses up some of the time that a call may wait.
+const MIN_WAIT: Duration = Duration::from_millis(10);
+
 /// Clones share what has been proved.
 #[derive(Clone)]
 pub(in crate::http) struct Gateway(Arc<Shared>);
@@ -58,9 +61,9 @@ impl Gateway {
         self.0.known.heard_number().is_some_and(|heard| number <= heard)
     }
 
-    /// For how much longer the source takes no client's call.
+    /// How long a call waits that has met a pause. The pause may have ended since.
     pub(super) fn pause_left(&self) -> Duration {
-        self.0.sources.as_ref().map_or(Duration::ZERO, |it| it.sources.pause_left())
+        self.0.sources.as_ref().map_or(Duration::ZERO, |it| it.sources.pause_left()).max(MIN_WAIT)
     }
 
     /// The answer that `prove` makes of the chain up to `head`. What is proved already is given at once, and all else

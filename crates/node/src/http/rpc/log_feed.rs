@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
+use larkspur_gateway::SourceError;
 use larkspur_gateway::answers::{AnswerError, Chain, Log, Step};
 use tokio::sync::{mpsc, oneshot};
 
@@ -121,13 +122,13 @@ async fn ask<T: Send + 'static>(
     let keep_asking = move || {
         let (start, mut failures) = (Instant::now(), 0);
         loop {
-            let answer = gateway.with_chain(&head, None, None, &prove).ok();
-            let pause = gateway.pause_left();
-            failures += usize::from(pause.is_zero());
-            if answer.is_some() || failures == ATTEMPTS || start.elapsed() > PAUSES_TIME {
-                return Ok(answer);
+            let answer = gateway.with_chain(&head, None, None, &prove);
+            let is_paused = matches!(answer, Err(AnswerError::Source(SourceError::Paused)));
+            failures += usize::from(!is_paused);
+            if answer.is_ok() || failures == ATTEMPTS || start.elapsed() > PAUSES_TIME {
+                return Ok(answer.ok());
             }
-            thread::sleep(RETRY_INTERVAL.max(pause));
+            thread::sleep(RETRY_INTERVAL.max(gateway.pause_left()));
         }
     };
     ask_on_thread(keep_asking, turn).await.ok()

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use alloy_primitives::{B256, U256};
 use larkspur_evm::Code;
+use larkspur_gateway::SourceError;
 use larkspur_gateway::answers::AnswerError;
 use larkspur_trie::Account;
 use larkspur_wire::Host;
@@ -62,7 +63,9 @@ impl larkspur_evm::State for HeldState<'_> {
             match hash {
                 Err(AnswerError::NeedsSource) => return Err(Error::UnknownBlockHash(number)),
                 // The headers that were fetched are kept, so the next attempt goes on from there.
-                Err(_) if !pause.is_zero() && Instant::now() + pause < self.deadline => {
+                Err(AnswerError::Source(SourceError::Paused))
+                    if Instant::now() + pause < self.deadline =>
+                {
                     thread::sleep(pause)
                 }
                 hash => return Ok(hash?),
