@@ -137,6 +137,17 @@ impl Checker {
         Some(format!("{}({address}) at block {number} = {balance}", read.method.name()))
     }
 
+    /// Whether a node sends a peer the block with this `number`.
+    pub fn sends_block(&self, name: &str, number: u64) -> bool {
+        let contact = self.find(name).map(|node| &self.shared.nodes[node].contact);
+        // The visits call from the same addresses, and a node takes one connection from each.
+        let call =
+            contact.and_then(|it| self.shared.probers.iter().take(3).find_map(|by| by.call(it)));
+        let request = Request::GetBlocks { first: number, count: 1, bytes: 1 };
+        let answers = call.map(|mut call| call.ask(vec![request], Encoding::Packed));
+        answers.is_some_and(|answers| answers.iter().any(|(_, answer)| !answer.is_refusal()))
+    }
+
     /// What has been found so far.
     pub fn findings(&self) -> Findings {
         // A checker that has crashed must not pass for one that found nothing.

@@ -79,6 +79,7 @@ impl Report {
             wire_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.wire_ratio)),
             plain_copy_seconds: plain_copy.as_ref().map(|copy| copy.flat_seconds),
             plain_copy,
+            missed_blocks_served: parts[0].missed_blocks_served,
             congestion_control: parts[0].congestion_control.clone(),
             serving_device_reads: run.serving_device_reads(),
             join_seconds,

@@ -46,6 +46,7 @@ pub(crate) struct Report {
     wire_ratio: Spread,
     plain_copy: Option<CopyFigures>,
     plain_copy_seconds: Option<f64>,
+    missed_blocks_served: Option<bool>,
     congestion_control: Option<String>,
     serving_cpu_seconds: f64,
     serving_device_reads: Option<u64>,

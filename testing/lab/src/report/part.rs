@@ -66,6 +66,8 @@ pub(crate) struct Part {
     pub(crate) serving_bytes_out: Vec<(u64, u64)>,
     /// The reads that their volumes have done so far, over time.
     pub(crate) serving_device_reads: Vec<(u64, u64)>,
+    /// Whether an honest peer sent the oldest block that a backup has missed, when the clock started.
+    pub(crate) missed_blocks_served: Option<bool>,
     /// What connections with `loss` used, unless a node chose its own.
     pub(crate) congestion_control: Option<String>,
     /// The bytes that have entered and left each site, if it is on this machine.
@@ -104,6 +106,7 @@ impl Part {
             serving_cpu: Vec::new(),
             serving_bytes_out: Vec::new(),
             serving_device_reads: Vec::new(),
+            missed_blocks_served: None,
             congestion_control: None,
             relay_cpu_seconds: 0.0,
             largest_folder: Vec::new(),

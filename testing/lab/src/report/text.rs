@@ -139,6 +139,9 @@ impl Report {
             let late = HumanCount(volume.late_ios);
             writeln!(f, "Volume of {name}: {reads} of {read}, {writes} of {written}, {late} late")?;
         }
+        if self.missed_blocks_served == Some(false) {
+            writeln!(f, "No honest peer had kept all the blocks that the oldest backup missed")?;
+        }
         match &self.congestion_control {
             Some(name) => writeln!(f, "Connections with loss: {name}, unless a node chose its own"),
             None => Ok(()),

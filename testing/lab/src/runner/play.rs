@@ -104,7 +104,20 @@ fn raise(local_run: &mut LocalRun, plain_copy: PlainCopy) -> Result<u64> {
     })?;
     let peers = local_run.nodes.iter().filter(|node| matches!(node.member.role, Role::Peer(_)));
     local_run.view.say(&format!("Up: the chain and {}", count(peers.count() as u64, "peer")));
+    ask_for_missed_blocks(local_run);
     Ok(now_ms())
+}
+
+/// A node gives up old blocks to stay within its size limit, so the report says whether the peers have them.
+fn ask_for_missed_blocks(local_run: &mut LocalRun) {
+    let scenario = local_run.scenario();
+    if scenario.chain.missed_blocks == 0 {
+        return;
+    }
+    let oldest = u64::from(scenario.state.ageing_blocks()) + 1;
+    let mut peers = local_run.nodes.iter().filter(|node| node.member.is_honest_peer());
+    let is_served = peers.any(|peer| local_run.env.checker.sends_block(&peer.member.name, oldest));
+    local_run.part.missed_blocks_served = Some(is_served);
 }
 
 /// As [`raise`], but by the clock, since machines cannot wait for each other.

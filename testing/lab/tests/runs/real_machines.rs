@@ -42,6 +42,7 @@ fn nodes_with_cold_aged_stores_join_and_come_back_within_their_machines_limits()
     assert!((0.0005..0.002).contains(&lost_share), "{new}");
 
     // It had the blocks from its peers, and read the pages that those change from its volume.
+    assert_eq!(report["missed_blocks_served"], true);
     assert_eq!(back["heal_bytes"], 0, "{back}");
     assert!(number(&back["device_reads"]) > 500.0, "{back}");
     assert!(number(&back["device_reads"]) <= 1_000.0 * (number(&back["seconds"]) + 1.0), "{back}");
