@@ -91,7 +91,7 @@ In the first 40 s of `aged.toml` its one thread was already busy for half of the
 The chain finds its roots with the very store that the scenario is meant to strain. Stores for parts of the key space would add cores, but also a second first state. A root depends on the seed alone,
 so a heavy chain's roots are now worked out before the run, and cached.
 
-The same run then made 61 roots in its 30 s, and passed. Preparing the state and 40 s of roots took 90 s. At that pace the whole of `surge-chain.toml` needs at least eight minutes once, and `aged.toml` over half an hour.
+The same run then made 61 roots in its 30 s, and passed. Preparing the state and 40 s of roots took 90 s. At that pace the whole of `surge-chain.toml` needs about eight minutes once, and `aged.toml` over half an hour.
 **Neither has been run in full since**, and the pace has not been measured with peers.
 
 ## Two faults
