@@ -42,8 +42,13 @@ Fifteen files hold this policy, from `standing.rs` to the store's record. Withou
 | suspicion | result | test |
 |---|---|---|
 | The record of a confirmed block is erased when the base is replaced by a header that is no sibling | Real: a store test even asserted it. `confirmed` is now never cleared. | `the_floor_and_the_blocks_of_a_chain_that_was_left_do_not_come_back`, `the_operator_gives_up_the_block_that_is_named_and_no_other` |
-| A start with the clock past the trust period forgets the confirmed block | Real by reading: the header was verified against today's trust. It no longer is. | `a_start_with_the_clock_past_the_trust_period_does_not_forget_the_confirmed_block` |
+| A start with the clock past the trust period forgets the confirmed block | Real: the header was verified against today's trust. The test fails if that check is put back. | `a_start_with_the_clock_past_the_trust_period_does_not_forget_the_confirmed_block` |
 | A failed save of a handover does not stop the write | Real by reading: the error was dropped. It now fails the store. | `a_store_takes_no_write_after_a_handover_that_could_not_be_saved` |
+
+## The simulator
+
+It checks that a floor is replaced only by a descendant, and its validators go back by up to three blocks. With a planted bug that takes a conflict for a descendant, 3 of 55 such seeds fail that check.
+Of 2,139 cheap seeds all passed but one, in which three unreadable files make the store wait for a person.
 
 ## Costs
 
@@ -66,5 +71,7 @@ Each asserted a rule that this entry replaces.
 | `submit_real` in `traps/blocks/mod.rs`; `questions.rs`, `votes/witnesses.rs`, `votes/mod.rs` | A node that was behind took blocks by their dates | It needs the links, which the helper hands over as `submit` does. Wrong blocks are refused earlier. |
 | `traps/handovers.rs` | Blocks before a misdated handover waited until they were stale, and came once | They are applied once linked. The first comes twice. |
 | `traps/root_source.rs` | Two tests that the engine tells a lagging source from a new branch | Deleted. The gateway judges its sources, and has such tests. |
+| `traps/all_or_nothing.rs`, `live_chain/catching_up.rs` | A refused block got "passed" after a heal; a heal began at the first answer | The links show that the block has lost; a heal begins at the first answer after the links. |
+| the stories `file-strangers` and `file-rehearsed` | Another network file made a node leave its block | The block is also given up by its hash. |
 | `traps/losses.rs`, `store/block_log.rs` | `lost_block`; a confirmed block was forgotten with its chain | `lost_base`; it is not forgotten. |
-| the simulator | A node could leave a header that another had replaced | Only after its operator has given that up. New: a floor is replaced only by a descendant, a halt needs a real second chain, and the feature `going-back`. |
+| the simulator | A node could leave a header that another had replaced | Only after its operator has given that up. New: a floor is replaced only by a descendant, a halt needs a real second chain, ancestors are judged by hashes, and the feature `going-back`. |
