@@ -36,6 +36,8 @@ We guessed that compaction was the only step that did. Reading each step of a re
 | The block log failed at a later start | The floor fell to the base, and the store seemed to lack nothing. | The commits of a set-back store have its floor too. |
 | All three witnesses away: the end of the log, the mark and the block log | It took the earlier root for the newest, and wrote that over the mark and the floor. | The repair stops, and names the file to delete. |
 
+That stop was at first also made for a log whose end was garbled. The simulator's seed 3873 then kept a joiner waiting for ever, so it now takes failed reads of the log.
+
 Under a root source the store still does not go back. It confirms nothing there, and its peers have the state. `recovery/splits.rs` stays, since files of earlier formats have no parity.
 
 **Cost.** Nothing for a sound store. A set-back store reads each failed file once more for each try of a repair, at each opening, and a few times in each pass of the scrub.
@@ -91,6 +93,13 @@ We also refused blocks of `apply` whose headers are not consecutive, and took th
 These still take their rules on trust: `Hasher`, `Branches`, the `Packer`s, `PackedRange`, `Diff` and the methods of `Path`, `Leaves` and `NodeRef`. They are the inner loops of a join, their input has been
 checked by the verifier or the decoder, and nothing that they make enters a store unchecked. The numbers in the engine's `Config` are not checked either.
 
+## What has no fix
+
+| case | what the real program does |
+|---|---|
+| The only copy of a file is gone | It says `syncing`, names the block in `lost_root_number`, and warns what to do. It gets its root back if the file is put back. |
+| Two states do not fit the disk | It says how much room it needs, and keeps its root until it has that or `--give-up-root` (the outside check's `no-room-given-up`). |
+
 ## Tests and judges that changed
 
 | test | change | why |
@@ -101,5 +110,6 @@ checked by the verifier or the decoder, and nothing that they make enters a stor
 | The lab's finding `roots_given_up`, the outside check `shares`, and the trap for a slow writer | leave out the roots that were skipped after an absence | They judge the count that they judged before. |
 | `a_node_that_has_been_killed_is_told_nothing` | replaced by two tests that it is told | The rule has changed. |
 | The helpers of `held_roots.rs`, `layout.rs` and the traps' chain, and the adversary's replica | call `replace_head` | They commit rival blocks, or a first block over any header. |
+| The old reproducer of rot in dead code | a copy submits all 13 blocks together | A node that is behind now refuses a lone block that no header links to the head. Its root was whole in both runs. |
 | Three tests of memory | their headers name their parents | `commit` checks that. |
 | The small disk of `full_disk.rs` | has 200 inodes | One test uses them up. |

@@ -138,9 +138,12 @@ fn refuse_to_guess_the_floor(Replayed { shared, has_unknown_end, .. }: &Replayed
     }
     let folder = shared.log.folder();
     let Some(name) = folder.block_log_numbers()?.pop().map(Name::BlockLog) else { return Ok(()) };
-    let Some(file) = folder.open(name)? else { return Ok(()) };
-    if folder.readable_bytes(&file, file.size()?)? == file.size()? {
-        return Ok(());
+    // Bytes that can be read and are wrong will not come back, so nothing is gained by waiting for them.
+    for name in [Name::Log(shared.log.end().file), name] {
+        let Some(file) = folder.open(name)? else { return Ok(()) };
+        if folder.readable_bytes(&file, file.size()?)? == file.size()? {
+            return Ok(());
+        }
     }
     Err(Error::Io(format!(
         "the end of the store's log, its file `mark` and {name} all cannot be read, so nothing says which \

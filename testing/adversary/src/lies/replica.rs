@@ -115,7 +115,7 @@ impl Replica {
         if self.store.head().is_some_and(|head| head.number >= held.number) {
             self.store.replace_head(prepared, held)?;
         } else {
-            self.store.commit(prepared, held)?;
+            self.store.replace_head(prepared, held)?;
         }
         self.hear(header);
         if blocks.len() > 1 {
