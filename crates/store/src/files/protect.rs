@@ -88,8 +88,12 @@ impl Folder {
 
     /// Durably prepares new parity for `source`, and returns whether that is there to be [adopted](Self::adopt_next_parity).
     /// It is not if a read fails, or if the file has damage which its old parity may mend once other sectors are back.
-    fn prepare_parity(&self, source: RecordFile<'_>, go_on: &dyn Fn() -> bool) -> Result<bool> {
-        let mut parity = NewParity::next(self, source.name)?;
+    fn prepare_parity(
+        &self,
+        source: RecordFile<'_>,
+        mut parity: NewParity,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<bool> {
         let mut read_bytes = 0;
         let mut push = |bytes: &[u8]| {
             parity.push(bytes)?;
@@ -120,7 +124,7 @@ impl Folder {
     /// Gives `source` parity, unless all of it has that. No other thread may rename or remove the file.
     pub(super) fn protect(&self, source: RecordFile<'_>) -> Result<()> {
         if self.protected_bytes(source.file)? < Some(source.len)
-            && self.prepare_parity(source, &|| true)?
+            && self.prepare_parity(source, NewParity::next(self, source.name)?, &|| true)?
         {
             self.adopt_next_parity(source.name)?;
         }
@@ -224,7 +228,15 @@ impl Log {
         let Some(file) = folder.open(name)? else { return Ok(false) };
         let file = OnDevice::of(&file);
         let source = RecordFile { name, file: &file, salt: self.salt(), len: file.size()? };
-        if !folder.prepare_parity(source, go_on)? {
+        // A disk that is short needs its room for compaction.
+        if folder.free_bytes().is_some_and(|free_bytes| free_bytes < source.len) {
+            return Ok(false);
+        }
+        // The writer uses the same name while it replaces the file.
+        let names = self.lock_names();
+        let parity = NewParity::next(folder, name)?;
+        drop(names);
+        if !folder.prepare_parity(source, parity, go_on)? {
             return Ok(false);
         }
         let _names = self.lock_names();

@@ -23,6 +23,12 @@ const MAX_COLUMNS: usize = 4;
 const SUM_BYTES: usize = 4;
 const ENTRY_SUM_BYTES: usize = 8;
 
+/// The code works on each 64 bytes of a column's sectors by themselves. So a column is encoded in slices of this width,
+/// which take an eighth of the memory.
+const SLICE_BYTES: usize = 512;
+
+const SUPPORTED: &str = "the code takes up to 128 parts of one even size";
+
 /// The first bytes of the protected file, by which an entry names that file.
 pub(super) type Label = [u8; HEADER_BYTES as usize];
 
@@ -122,23 +128,23 @@ impl Heading {
         for sector in &sectors {
             out.extend(checksum(sector));
         }
-        let mut work = None;
+        out.resize(start + self.parity_offset(self.columns()), 0);
+        let mut encoder = ReedSolomonEncoder::new(1, PARITY_SECTORS, 2).expect(SUPPORTED);
         for column in 0..self.columns() {
-            let count = self.column(column).len();
-            let encoder = match &mut work {
-                Some(encoder) => {
-                    ReedSolomonEncoder::reset(encoder, count, PARITY_SECTORS, self.part_bytes())
-                        .map(|()| encoder)
+            let parts = Vec::from_iter(self.column(column).map(|it| self.padded(sectors[it])));
+            let parity = &mut out[start + self.parity_offset(column)..];
+            for first in (0..self.part_bytes()).step_by(SLICE_BYTES) {
+                let slice = first..self.part_bytes().min(first + SLICE_BYTES);
+                encoder.reset(parts.len(), PARITY_SECTORS, slice.len()).expect(SUPPORTED);
+                for part in &parts {
+                    encoder.add_original_shard(&part[slice.clone()]).expect(SUPPORTED);
                 }
-                none => ReedSolomonEncoder::new(count, PARITY_SECTORS, self.part_bytes())
-                    .map(|encoder| none.insert(encoder)),
-            };
-            let encoder = encoder.expect("the code supports these sizes");
-            for sector in self.column(column) {
-                encoder.add_original_shard(self.padded(sectors[sector])).expect("the part fits");
-            }
-            for part in encoder.encode().expect("the column is whole").recovery_iter() {
-                out.extend_from_slice(part);
+                let encoded = encoder.encode().expect(SUPPORTED);
+                for (bytes, row) in
+                    encoded.recovery_iter().zip(parity.chunks_mut(self.part_bytes()))
+                {
+                    row[slice.clone()].copy_from_slice(bytes);
+                }
             }
         }
         out.extend(XxHash3_64::oneshot(&out[start..]).to_le_bytes());
