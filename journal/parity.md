@@ -28,7 +28,15 @@ The mend is in the file layer, so a new index or a new recovery can keep it.
 
 ## Cost
 
-The disk takes 2.0% more for a store of 9.8 MB, and 1.7% more for each full stripe.
+The machine ran about 80 other tasks on 32 cores, so the figures are processor time and bytes.
+
+| | |
+|---|---|
+| disk and writes | 1.664% for full stripes; 2.0% of a whole store of 9.8 MB |
+| a join | 3.5 GB/s on one core, so 0.29 s of processor time for each GB, on a thread beside the writer. No byte is read back. No whole join was timed. |
+| a block's round | Two more files are synced, each beside a sync that was there before. A block of one change writes 41 kB, against 25 kB in 0.3.0. Encoding the last stripe takes up to 0.36 ms. |
+| that round's time | Not known on a quiet machine. With every core oversubscribed, the medians of three runs were 13, 20 and 26 ms, against 5, 8 and 10 ms in 0.3.0. Each paired sync waits for a new thread, and other changes since 0.3.0 are in those figures too. |
+| memory | 2 MiB for the head's stripe, as much while a snapshot is written, and 8 MiB of the library's tables, which take 16 ms to make once |
 
 ## What is left
 
@@ -55,6 +63,9 @@ Tests of recovery harm one sector and expect damage. So their harm now removes t
 | `a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit` | the limit of the smaller state holds without parity, and the limit of the larger with it | the promise goes by the larger state, and the undo log takes the room that is left |
 | `a_delta_can_add_split_join_and_empty_small_subtrees`, `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` | count bytes without parity | the first measures a delta; the second had 186% with parity, against its bound of 185% |
 | the two tests of `a_read_that_failed_only_once` | remove the parity first | with parity the read tries again, and succeeds |
+| the simulator's bound on the folder | **counts parity at the real rate of a 60th** | Its files have a few dozen sectors, and 4.5% of parity. With all of that, `folders_that_have_room_for_their_snapshots_keep_within_their_limit` was 1.8% over. The store's own tests count every byte. |
 | the store's fuzzer | after each session, copies of a store that nothing else has harmed get one bad sector, and no loss or repair is excused | stricter; the seeds' own lives are unchanged |
+
+A script that rots dead code and waits for the scrub to drop it can no longer be staged, since parity mends the sector. It was run with that file's parity removed.
 
 New: `crates/store/tests/store/parity.rs`, `crates/node/tests/cli/parity.rs`, and the story `follower-parity` of `testing/outside`.

@@ -182,9 +182,11 @@ impl Log {
         update: impl FnOnce(&mut Note, LogPosition),
     ) -> Result<LogPosition> {
         let Tail { head, end, .. } = self.healthy_tail()?;
+        // A full head is let go first, so that only one stripe is ever in memory.
+        let head = head.filter(|_| u64::from(end.offset) < file_bytes);
         let Head { file: head, parity } = match head {
-            Some(head) if u64::from(end.offset) < file_bytes => head,
-            _ => self.next_head()?,
+            Some(head) => head,
+            None => self.next_head()?,
         };
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())

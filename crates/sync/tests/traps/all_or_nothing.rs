@@ -279,5 +279,8 @@ fn a_refused_block_is_not_confirmed_once_the_node_has_healed_past_its_number() {
     joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
     joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
     joiner.finish(&chain);
-    assert_eq!(submit(&mut joiner, &chain, wrong), Err(Rejection::Equivocation(chain.headers[1].hash())));
+    assert_eq!(
+        submit(&mut joiner, &chain, wrong),
+        Err(Rejection::Equivocation(chain.headers[1].hash()))
+    );
 }
