@@ -97,7 +97,8 @@ The same run then made 61 roots in its 30 s, and passed. Preparing the state and
 ## Two faults
 
 - A peer that dialled a node started by hand reached it directly. The shim now sends such a dial through the lab. With 600 ms to the peer, a round trip took 0.2 ms before and 604 ms after. Refusing the dial would have been shorter, but would have made every such node unreachable.
-- The chain dropped requests while 2 MiB were unsent. It now queues them.
+- The chain dropped requests while 2 MiB were unsent. It now queues them. A lone peer that had missed six blocks of 60,000 changes had applied two of them 16 s later. Now it is back in 3.3 s.
+  The first test of this passed without the fix, as loopback drained each answer in time. The test now has a slow link.
 
 ## 0.3.0 on the new scenarios
 

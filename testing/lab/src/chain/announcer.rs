@@ -233,7 +233,7 @@ impl Announcer {
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
+    use std::net::{Ipv4Addr, SocketAddr};
     use std::sync::mpsc::channel;
 
     use alloy_primitives::{B256, Bytes};
@@ -242,19 +242,25 @@ mod tests {
 
     use super::*;
     use crate::chain::NETWORK_ID;
+    use crate::link::{Layout, Links, Shape};
 
-    fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> NetworkHandle {
-        let config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
+    fn start(
+        listen: SocketAddr,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> NetworkHandle {
+        let config = Config::new(random_key(), NETWORK_ID, listen);
         NetworkHandle::start(config, on_event).unwrap()
     }
 
-    /// A chain that keeps three of these blocks, and a peer that it has called.
+    /// A chain that keeps three of these blocks, and a peer that it has called. The peer's link is slower than the chain,
+    /// so that answers are unsent for a while.
     struct Pair {
         network: NetworkHandle,
         head: TrustedHeader,
         follower: NetworkHandle,
         peer: PeerId,
         inbox: Receiver<Event>,
+        _links: Links,
     }
 
     fn pair(blocks: [Vec<u8>; 5]) -> Pair {
@@ -266,24 +272,27 @@ mod tests {
             news.send(News::Made((head.clone(), block.into()))).unwrap();
         }
         let (events, inbox) = channel();
-        let follower = start(move |event| {
+        let layout = Layout::of(&[Shape { downlink: Some(10_000_000), ..Shape::default() }]);
+        let (addresses, _links) = (layout.addresses.clone(), Links::start(layout).unwrap());
+        let follower = start(addresses.listen(0), move |event| {
             events.send(event).ok();
         });
-        let guests = vec![(Role::Honest, follower.enode().parse().unwrap())];
-        let network = start(move |event| {
+        let key = follower.enode().parse::<Contact>().unwrap().key;
+        let guests = vec![(Role::Honest, Contact::new(key, addresses.door(0)))];
+        let network = start((Ipv4Addr::LOCALHOST, 0).into(), move |event| {
             news.send(News::Net(event)).ok();
         });
         let announcer = Announcer::new(network.clone(), guests, &chain, validators);
         std::thread::spawn(move || announcer.run(&heard));
 
         let Ok(Event::Connected { peer, .. }) = inbox.recv() else { panic!("nobody called") };
-        Pair { network, head, follower, peer, inbox }
+        Pair { network, head, follower, peer, inbox, _links }
     }
 
     #[test]
     fn every_request_is_answered_though_each_block_is_more_than_may_be_unsent() {
         let block = || rand::random_iter().take(3 * MAX_UNSENT_BYTES as usize).collect();
-        let Pair { network, follower, peer, inbox, .. } = pair([(); 5].map(|()| block()));
+        let Pair { network, follower, peer, inbox, _links, .. } = pair([(); 5].map(|()| block()));
         for id in 0..9 {
             let request = Request::GetBlocks { first: 3 + id % 3, count: 1, bytes: 1 };
             follower.send(peer, request.encode(id, Encoding::Packed));
@@ -303,7 +312,7 @@ mod tests {
 
     #[test]
     fn a_peer_gets_the_blocks_in_the_window_and_no_older_ones_and_no_state() {
-        let Pair { network, head, follower, peer, inbox } =
+        let Pair { network, head, follower, peer, inbox, _links } =
             pair([1, 2, 3, 4, 5].map(|byte| vec![byte]));
         let mut messages = inbox.iter().filter_map(|event| match event {
             Event::Message { raw, .. } => Some(raw),
