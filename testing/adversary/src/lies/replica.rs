@@ -112,11 +112,7 @@ impl Replica {
         // Under the real hash, so that the store sees the next header build on it, and keeps it.
         let held =
             if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
-        if self.store.head().is_some_and(|head| head.number >= held.number) {
-            self.store.replace_head(prepared, held)?;
-        } else {
-            self.store.replace_head(prepared, held)?;
-        }
+        self.store.replace_head(prepared, held)?;
         self.hear(header);
         if blocks.len() > 1 {
             self.recent.clear();
