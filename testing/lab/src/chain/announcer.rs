@@ -291,10 +291,10 @@ mod tests {
 
     #[test]
     fn every_request_is_answered_though_each_block_is_more_than_may_be_unsent() {
-        let block = || rand::random_iter().take(3 * MAX_UNSENT_BYTES as usize).collect();
+        let block = || rand::random_iter().take(1 + MAX_UNSENT_BYTES as usize).collect();
         let Pair { network, follower, peer, inbox, _links, .. } = pair([(); 5].map(|()| block()));
         for id in 0..9 {
-            let request = Request::GetBlocks { first: 3 + id % 3, count: 1, bytes: 1 };
+            let request = Request::GetBlocks { first: 3 + id % 3, count: 1, bytes: 1 << 22 };
             follower.send(peer, request.encode(id, Encoding::Packed));
         }
         let mut numbers = Vec::new();
@@ -303,6 +303,7 @@ mod tests {
             if let Event::Message { raw, .. } = event
                 && let Ok(Response::Blocks(blocks)) = Response::decode(&raw)
             {
+                assert!(blocks[0].1.len() as u64 > MAX_UNSENT_BYTES);
                 numbers.push(blocks[0].0.header.number);
             }
         }

@@ -188,7 +188,9 @@ impl Node {
 
     /// Where the processes of its machine run.
     fn scheduling(&self, env: &NodeEnv) -> Scheduling {
-        let is_crowded = env.joiners + env.honest_peers > CROWD_NODES;
+        // The nodes of a heavy chain are all busy, and would starve the chain as a crowd does.
+        let is_crowded =
+            env.joiners + env.honest_peers > CROWD_NODES || env.launcher.known_roots.is_some();
         let memory = self.machine.as_ref().and_then(|machine| machine.memory.as_ref());
         Scheduling {
             cores: env.cores.of(self.member.place, self.member.is_joiner()),
