@@ -12,7 +12,7 @@ use std::thread;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_state::{FlatGrowth, Model};
-use larkspur_store::{Options, Store};
+use larkspur_store::{Options, Prepared, Store};
 
 use super::{Entry, Log, NETWORK_ID, Validators};
 use crate::actor::Error;
@@ -58,7 +58,7 @@ impl Producer {
             log.append(known.first().copied().unwrap_or(Entry::new(&head, 0)))?;
         }
         let is_at_head = |entries: &[Entry]| {
-            entries.get(head.number as usize).is_some_and(|entry| entry.hash == head.hash())
+            entries.get(head.number as usize).is_some_and(|entry| entry.root == head.root)
         };
         if !is_at_head(log.entries()) && !is_at_head(known) {
             return Err(Error::OtherChain);
@@ -79,7 +79,7 @@ impl Producer {
         let missed: Vec<_> = (stored + 1..=last).map(|number| model.block(number)).collect();
         if !missed.is_empty() {
             let prepared = store.prepare(&missed)?;
-            store.commit(prepared, head.clone())?;
+            commit(&mut store, prepared, &head, &validators)?;
         }
         let known_roots = known.iter().map(|entry| entry.root).collect();
         Ok(Self { validators, model, growth, drawn: None, store, log, known_roots, head })
@@ -135,9 +135,26 @@ impl Producer {
             *head = validators.next(head, timestamp_ms, root, &encoded);
             log.append(Entry::new(head, growth_bytes))?;
             announce((head.clone(), encoded));
-            prepared.map_or(Ok(()), |prepared| Ok(store.commit(prepared, head.clone())?))
+            prepared.map_or(Ok(()), |prepared| commit(store, prepared, head, validators))
         })
     }
+}
+
+/// Commits the blocks that lead to `header`. A store whose roots were worked out ahead has headers with other
+/// timestamps than the chain's, so that store gets a header of its own, which nobody else sees.
+fn commit(
+    store: &mut Store,
+    prepared: Prepared,
+    header: &TrustedHeader,
+    validators: &Validators,
+) -> Result<(), Error> {
+    let base = store.head().ok_or(Error::NoState)?;
+    let own = if header.number == base.number + 1 && header.parent != base.hash() {
+        validators.sign(Header { parent: base.hash(), ..header.signed().header.clone() })
+    } else {
+        header.clone()
+    };
+    Ok(store.commit(prepared, own)?)
 }
 
 /// A block of the log, other than the first. Signing is deterministic, so it is as it was.
