@@ -92,13 +92,17 @@ The chain finds its roots with the very store that the scenario is meant to stra
 so a heavy chain's roots are now worked out before the run, and cached.
 
 The same run then made 61 roots in its 30 s, and passed. Preparing the state and 40 s of roots took 90 s. At that pace the whole of `surge-chain.toml` needs about eight minutes once, and `aged.toml` over half an hour.
-**Neither has been run in full since**, and the pace has not been measured with peers.
+**Neither has been run in full since.**
+
+With two peers and a joiner on the same four cores, at a scale of 0.02, the nodes starved the chain, which made 46 of 79 roots. It also stopped at the last known root, because the store refused
+a header whose parent had another timestamp than its head. The nodes of a heavy chain now run at a lower priority, and the store gets headers of its own. The chain then kept its pace for the run's 30 s.
+The nodes did not: on those cores the honest peer fell 23 roots behind, and the joiner never synced.
 
 ## Two faults
 
 - A peer that dialled a node started by hand reached it directly. The shim now sends such a dial through the lab. With 600 ms to the peer, a round trip took 0.2 ms before and 604 ms after. Refusing the dial would have been shorter, but would have made every such node unreachable.
 - The chain dropped requests while 2 MiB were unsent. It now queues them. A lone peer that had missed six blocks of 60,000 changes had applied two of them 16 s later. Now it is back in 3.3 s.
-  The first test of this passed without the fix, as loopback drained each answer in time. The test now has a slow link.
+  The first test of this passed without the fix: it asked for so few bytes that the blocks were left out. It now checks their size, has a slow link, and fails without the fix.
 
 ## 0.3.0 on the new scenarios
 

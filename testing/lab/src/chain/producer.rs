@@ -150,7 +150,7 @@ fn commit(
 ) -> Result<(), Error> {
     let base = store.head().ok_or(Error::NoState)?;
     let own = if header.number == base.number + 1 && header.parent != base.hash() {
-        validators.sign(Header { parent: base.hash(), ..header.signed().header.clone() })
+        validators.sign(Header { parent: base.hash(), ..header.signed().header })
     } else {
         header.clone()
     };
