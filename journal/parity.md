@@ -66,6 +66,6 @@ Tests of recovery harm one sector and expect damage. So their harm now removes t
 | the simulator's bound on the folder | **counts parity at the real rate of a 60th** | Its files have a few dozen sectors, and 4.5% of parity. With all of that, `folders_that_have_room_for_their_snapshots_keep_within_their_limit` was 1.8% over. The store's own tests count every byte. |
 | the store's fuzzer | after each session, copies of a store that nothing else has harmed get one bad sector, and no loss or repair is excused | stricter; the seeds' own lives are unchanged |
 
-A script that rots dead code and waits for the scrub to drop it can no longer be staged, since parity mends the sector. It was run with that file's parity removed.
+A script that rots dead code and waits for the scrub to drop it can no longer be staged, since parity mends the sector. A copy removes that file's parity, and submits the later blocks together, as a node that is behind now needs. The node keeps its root.
 
 New: `crates/store/tests/store/parity.rs`, `crates/node/tests/cli/parity.rs`, and the story `follower-parity` of `testing/outside`.

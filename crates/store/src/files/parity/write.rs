@@ -9,7 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use super::encoder::Encoder;
 use super::names::{NEXT, TAILS, WHOLE};
-use crate::files::{File, Folder, Name, Part};
+use crate::files::{File, Folder, Name, Part, SECTOR_BYTES};
 use crate::{Error, Result};
 
 /// A queued append of this size is encoded on a thread of its own, while the writer works out the next.
@@ -147,7 +147,10 @@ impl HeadParity {
         let whole = create(WHOLE)?;
         let tails = [(create(TAILS[0])?, 0), (create(TAILS[1])?, 0)];
         let mut encoder = Encoder::new(folder.sector_bytes);
-        encoder.reserve_stripe();
+        // The files of a model with smaller sectors are far shorter than a stripe.
+        if folder.sector_bytes == SECTOR_BYTES {
+            encoder.reserve_stripe();
+        }
         encoder.push(header);
         Ok(Self {
             folder: folder.clone(),
