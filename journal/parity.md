@@ -28,14 +28,14 @@ The mend is in the file layer, so a new index or a new recovery can keep it.
 
 ## Cost
 
-The machine ran about 80 other tasks on 32 cores, so the figures are processor time and bytes.
+The machine's 32 cores were shared and busy, so most figures are processor time and bytes.
 
 | | |
 |---|---|
 | disk and writes | 1.664% for full stripes; 2.0% of a whole store of 9.8 MB |
 | a join | 3.5 GB/s on one core, so 0.29 s of processor time for each GB, on a thread beside the writer. No byte is read back. No whole join was timed. |
 | a block's round | Two more files are synced, each beside a sync that was there before. A block of one change writes 41 kB, against 25 kB in 0.3.0. Encoding the last stripe takes up to 0.36 ms. |
-| that round's time | Not known on a quiet machine. With every core oversubscribed, the medians of three runs were 13, 20 and 26 ms, against 5, 8 and 10 ms in 0.3.0. Each paired sync waits for a new thread, and other changes since 0.3.0 are in those figures too. |
+| that round's time | Not known on a quiet machine. At a load of 40, the medians of three runs were 3.7, 8.2 and 9.7 ms, against 4.1, 6.7 and 7.4 ms in 0.3.0. At a load of about 100 they were 13, 20 and 26 ms, against 5, 8 and 10 ms. Each paired sync waits for a new thread, and other changes since 0.3.0 are in those figures too. |
 | memory | 2 MiB for the head's stripe, as much while a snapshot is written, and 8 MiB of the library's tables, which take 16 ms to make once |
 
 ## What is left
