@@ -111,5 +111,6 @@ checked by the verifier or the decoder, and nothing that they make enters a stor
 | `a_node_that_has_been_killed_is_told_nothing` | replaced by two tests that it is told | The rule has changed. |
 | The helpers of `held_roots.rs`, `layout.rs` and the traps' chain, and the adversary's replica | call `replace_head` | They commit rival blocks, or a first block over any header. |
 | The old reproducer of rot in dead code | a copy submits all 13 blocks together | A node that is behind now refuses a lone block that no header links to the head. Its root was whole in both runs. |
+| `block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it` | gets its healing store from a backup | Deleting the block log no longer makes a set-back store forget its floor, which the test now asserts too. |
 | Three tests of memory | their headers name their parents | `commit` checks that. |
 | The small disk of `full_disk.rs` | has 200 inodes | One test uses them up. |

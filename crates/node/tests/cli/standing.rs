@@ -122,6 +122,7 @@ fn block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it() {
     let (place, node) = network();
     extend(&place, "data", "ab", Some("c"));
     node.stop();
+    place.output("backup --datadir data --to earlier");
     let node = place.start(RUN);
     make_block(&place, &json!([{ "address": KEPT, "balance": 20 }]), "--key c.key");
     place.output(SUBMIT);
@@ -137,6 +138,10 @@ fn block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it() {
             std::fs::remove_file(path).unwrap();
         }
     }
+    place.refuses(line, 1, &["damage", "block 2"]);
+
+    std::fs::remove_dir_all(place.path("data/state")).unwrap();
+    std::fs::rename(place.path("earlier/state"), place.path("data/state")).unwrap();
     begin_a_heal(&place);
     place.refuses(line, 1, &["was healing", "after 1"]);
 }
