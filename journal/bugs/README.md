@@ -16,7 +16,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [An orphan that the source names as latest is followed](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block` |
-| [A node that is far behind confirms a second block that is dated early enough](blocks/confirmed-before-hearing.md) | `known_issue_a_node_that_is_far_behind_confirms_a_second_block_that_is_dated_before_its_head` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |

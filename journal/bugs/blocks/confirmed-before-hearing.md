@@ -1,6 +1,6 @@
 # A node that had heard from no peer confirmed any block from before its start
 
-The fix below is overturned: a node that has not heard [no longer applies the block](../../asking-before-voting.md), and one that is behind asks its peers for the header. Open if no peer has that. A tester of the tools found it.
+The fix below is overturned: a node that has not heard [no longer applies the block](../../asking-before-voting.md), and one that is behind asks its peers for the header. If no peer has that, it [now refuses the block](../../the-anchor.md). A tester of the tools found it.
 
 ## How it showed
 

@@ -1,0 +1,74 @@
+# Are the tests that changed since 0.3.0 as strict as before?
+
+When a fault test fails, the system is fixed, and the test's limits, timing, workload and seed stay. A wrong test, or a test of a promise that was changed on purpose, is replaced by one as strict, and someone else checks that.
+This is that check, of the changes from `dfd7e469` to `5d54f156`. **The verdicts are model-labelled.** They come from reading the changes; no test was run for them.
+
+Most changes are as strict or stricter. Five limits were eased because parity did not fit, and those do not meet the rule.
+
+## Parity and the size limit
+
+Parity was to fit within the limit of P53. So no change of promise covers these.
+
+| test | verdict | what would make it good |
+|---|---|---|
+| `a_heal_of_a_quarter_of_the_slots_fits_…`: one of 13 cases is now a known issue, at 103% | **Looser.** A case that passed now fails. It is disclosed, and capped at a 30th over. P53 itself holds, since the node says that it keeps its root. | Free that room in the store, and put the case back. |
+| `a_follower_whose_deltas_have_filled_the_disk_…`: the disk is larger by the parity | **Looser.** The fault was eased after the test failed. No test shows what the node does on the old disk. | Let parity give way on a full disk, and restore 1.4 times the flat size. |
+| The simulator's bound on the folder counts parity as at most a 60th | **Looser.** It no longer judges the real bytes, which were 1.8% over. Any excess of parity, such as files left behind, is invisible to it. | Count every byte, with stripes scaled to the simulator's files. At least bound the parity by itself. |
+| `a_block_that_deletes_from_every_page_…` | **Looser**, by the parity. The whole folder had to fit the smaller state's limit, and now only the larger's. | Have the undo log leave room for parity, and restore the one assertion. |
+| `known_issue_unchecked_blocks_that_are_larger_than_the_slack_…` leaves parity out | **Looser**, slightly. Its guard of 185% fired at 186%, as it was meant to. The case failed before too. | Count all files. |
+| `a_delta_can_add_split_join_…` leaves parity out | As strict. It measures a delta, by the same bytes as before. | |
+| The simulator's bound leaves the header log out | As strict for the new P53. The log has a bound of its own. | |
+| Harm also removes the file's parity | As strict: without that, recovery would not be reached. The fuzzer's bad sector and `follower-parity` are stricter. | |
+
+## The simulator, the lab and the outside check
+
+| judge | verdict | what would make it good |
+|---|---|---|
+| The simulator's `Overdraft` | As strict for the new P53, with one gap. The bound of two states stays, and a kept root must still be whole. But `lost_root` is taken at the store's word. | Allow it only on a disk that the run has harmed. |
+| The simulator's `is_not_back`, `descends` and reasons to halt | Stricter. But the excuse for crossing a gap goes by what the node knows, and not by what its peers had. | Ask the model whether an honest peer had the headers. |
+| `goOnPastDeafPeers` | **Looser** in what it covers. P37 has changed, so some word is needed. But it is given before every block while a one-way relay is up, even if another peer could answer. Those stories no longer show that a peer's answer is enough. A node that hears nobody must still refuse. | Give the word only after a refusal that names `go-on`, and assert that refusal. |
+| `grow` waits for the next second | **Looser.** Its timing changed after `going-back` failed, and a sibling of the same second used to be followed. P115 now says otherwise, and `nothing_is_read_while_the_source_names_a_branch_that_is_not_newer_…` holds the node to that. | Keep such a sibling in the story: expect no read, and then that its child is followed. |
+| `upgrade-read` | As strict. The assertions are the same, and the setup now makes their premise true. | Also assert that `block` signs from a folder of 0.3.0 that had no peer. |
+| Stories with a root source run only with `--trust-root-source` | As strict for that flag, and **looser for the default**, which no story now checks. Only the gateway's tests, `proved.rs` and the tests with real clients do. | Give the stories' source real hashes, and run them both ways. |
+| Relays let headers pass while they withhold state | As strict for the new P45. | |
+| `loser`, `halts`, `file-strangers`, `file-rehearsed` | As strict for the new P45 and P13. `loser` is stricter: it asserts the halt and audits the kept block. | |
+| The lab's checker: a chain's past, and ageing blocks | As strict. Without a past it judges as before. | |
+| `roots_given_up` less those skipped after an absence | As strict: it is the earlier count. The node labels the skips itself. | |
+
+## Parent hashes choose the chain
+
+The tests that had a node leave its block now assert a halt, the kept block and the proof, over a restart. That is **stricter**, and several known issues have become ordinary tests. These are the exceptions.
+
+| test | verdict | what would make it good |
+|---|---|---|
+| `one_block_under_a_clock_that_is_behind_shortens_no_trust`, and the cases of a header dated 0 | As strict for the new P13 and P47, but **those promise less**. One early date now shortens trust until the next block, and an old stray can halt a node or bar its vote. | The changelog names both rows, but the plan for this release named only P45. Confirm that both changes are wanted. |
+| `blocks_that_a_misdated_handover_links_to_…` | **Looser**: three copies of two blocks, where there were two. It no longer asserts that the node is not synced. | Keep a block that comes before its link. |
+| `a_declared_header_with_an_impossible_time_gives_way_…` | As strict for the new rule, but it has dropped the check that the new head is announced. | Restore that check. |
+| `after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost` | As strict: a read by number may now also give the winner's value, and never the loser's. The check of `unbroken_from` is gone. | |
+| `assert_does_not_go_back` | Slightly **looser**: "at least" the confirmed number, where it was exactly that. | Pass the exact number. |
+| `submit_real` hands over the headers when the node is behind | As strict for the new rule. `questions.rs` asserts the refusal without them. | |
+
+## Root sources, and genesis files
+
+| test | verdict | what would make it good |
+|---|---|---|
+| The deleted tests of probes, witnesses and lag | Judged by the names of their replacements alone. Stricter for wrong answers: each answer must be the true chain's or an error, and a sound source must give every answer. | No replacement names a source that limits a filter's addresses. Add one. |
+| The deleted tests of disputes | **Looser.** An orphan was not followed while a backend dissented. Now it is, and a known issue says so. That fits a source that is trusted for its head, but 0.3.0 did better. | |
+| The two deleted tests of `traps/root_source.rs` | As strict. `a_source_that_lags_never_takes_the_node_back` has their promise, with a restart. | Add a kill. |
+| `someForkTime` in `dump.rs` | Stricter. The unknown setting has moved from the accepted to the refused, by name, and known ones took its place. The changelog says that such files are now refused. | |
+
+## Reproducers that were adapted
+
+A copy is proved fair only if it still shows its bug on the release that had it. That was not tried here.
+
+| reproducer | verdict |
+|---|---|
+| `second_chain_erases_confirmed_blocks` | Stricter. The verdict is the same, and it also asserts the halt and the recovery. |
+| `given-up-chain`, `twin_chunk_list_makes_a_liar`, `restart_from_a_healing_node` | Fair. Each only gives a consent that the setup now needs. |
+| `subscriber_loses_logs_unnoticed`, `logs_of_the_abandoned_branch`, and the stand-in for Sepolia | Fair. The fault has moved to the call that the node now makes. The second passes on any error, as it did before. |
+| `pinned-denies-transactions`, `filter-skips-heads`, and `ethers_gets_no_events` with invented logs | Fair only for `--trust-root-source`. They say nothing of the default. |
+| `rot_in_dead_code_costs_the_root` | **Doubtful.** Only the copy that removes parity stages the fault. It submits all 13 blocks before its verdict, and those might make a store whole that had lost its root. It should verify block 140 first. |
+
+## Not read
+
+The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `traps/votes/handovers.rs`, of most of `going_back.rs` and of most of `source_faults/`; `testing/interop`; the lab's runner; and a few smaller files.
