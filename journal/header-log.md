@@ -41,7 +41,7 @@ A released peer sends one header for a request, and 0.1.0 and 0.2.0 send a block
 
 | | |
 |---|---|
-| disk | 81.9 bytes a block, and no sync in a block's round |
+| disk | 81.9 bytes a block, and no sync before a block is answered |
 | a join | no request, and one sync of the log after the join has ended |
 | a return over 25,000 blocks | three round trips and 1.9 MB, in the engine's tests |
 | the same over 30,000, beside 30 peers that stall, refuse or trickle, and may reconnect | at most 2 s of virtual time, with a round trip of 20 ms |
@@ -67,3 +67,11 @@ The last row is from three runs on a machine that was busy with other work. Most
 | Tests of message codes, of framing and of `admin_peers` | They name `lark/3` and its 64 ids, and `lark/4` as the unknown version. | It is the newest version. |
 | The outside check's relays and taps | They speak `lark/3` between two new nodes, and as before beside a released one. A relay drops the messages of `lark/2`. A link that withholds state and blocks lets headers pass. | A node that comes back needs the headers. |
 | `upgrade-read` | The older node is given a peer for its last run. | A folder of 0.3.0 says that it had none, and `block` then rightly signs. |
+
+## The log must be synced after all
+
+The first version synced the log only beside a heal and at a stop, since an opening refills it from the block log. The outside story `backlog` showed the hole, in one of its first two runs.
+The only server lost power, and its block log was damaged too. Headers of many blocks were then gone for good, and a node that had confirmed blocks waited for ever at `unlinked`.
+
+The writer now syncs the log when it has finished a write and no other is waiting. The block has been answered by then. The story is unchanged, and passed in two runs of two.
+A writer that never rests leaves the log to the kernel's own writeback. The simulator does not run this sync, so it tests the harder case. The cost on a slow volume was not measured.

@@ -311,6 +311,11 @@ impl Reader {
         self.shared.headers.sync();
     }
 
+    /// Makes the headers of the blocks that have been applied durable in the header log, as far as the disk allows.
+    pub fn sync_header_log(&self) {
+        self.shared.headers.sync();
+    }
+
     /// Lets the header log drop whole files of headers that are dated before `unix_ms`, and lie well below `base`.
     pub fn expire_headers(&self, unix_ms: u64, base: BlockRef) {
         self.shared.headers.expire(unix_ms, base);
