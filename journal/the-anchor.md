@@ -75,3 +75,12 @@ Each asserted a rule that this entry replaces.
 | the stories `file-strangers` and `file-rehearsed` | Another network file made a node leave its block | The block is also given up by its hash. |
 | `traps/losses.rs`, `store/block_log.rs` | `lost_block`; a confirmed block was forgotten with its chain | `lost_base`; it is not forgotten. |
 | the simulator | A node could leave a header that another had replaced | Only after its operator has given that up. New: a floor is replaced only by a descendant, a halt needs a real second chain, ancestors are judged by hashes, and the feature `going-back`. |
+
+## Found by the first whole sweep
+
+**Seed 1561: a block could not be given up after damage.** A node had given up a block, and damage then set its store back to that block. It halted again, and its operator named the lost, highest block. The base below then became the anchor, and halted it once more at every start.
+A base that damage has left below the named block now goes with it.
+
+The simulator's judge knew only of the last block that the operator had named, and so objected when the node left a block that had been named earlier. It now knows all of them.
+
+**Seed 2500000002292: nobody took the store's advice.** Bad sectors lay in the end of the log, the mark and the block log, all without parity. The store then waits and names a file to delete, as it should. The simulator's operator now deletes that file after a minute, and the judges count that as destroyed data.

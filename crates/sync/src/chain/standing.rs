@@ -32,6 +32,13 @@ impl Standing {
     pub(super) fn declared(&self) -> impl Iterator<Item = &(TrustedHeader, Verdict)> {
         self.lost.iter().chain(&self.base)
     }
+
+    /// Whether the operator has given up `header`. A base that damage has left below the named block goes with it.
+    fn is_given_up(&self, header: &TrustedHeader) -> bool {
+        let mut own = self.declared().map(|(own, _)| own.hash());
+        self.given_up == Some(header.hash())
+            || (own.next() == self.given_up && own.next() == Some(header.hash()))
+    }
 }
 
 impl Snapshot {
@@ -57,7 +64,7 @@ impl Snapshot {
             return self.lower_head(header).is_some();
         }
         header.is_from_root_source()
-            || self.standing.given_up == Some(header.hash())
+            || self.standing.is_given_up(header)
             || self.validators.is_before_restart(header)
     }
 
@@ -138,7 +145,7 @@ impl Snapshot {
         !self.standing.follows_source
             && (is_apart_from_lost
                 || header.is_from_root_source()
-                || self.standing.given_up == Some(header.hash())
+                || self.standing.is_given_up(header)
                 || self.verdict(header) == Verdict::Contradicted)
     }
 

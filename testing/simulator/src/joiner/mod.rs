@@ -247,7 +247,7 @@ impl Joiner {
         env.time.trace(format_args!("joiner {} starts", self.index));
         let settings = Settings {
             network: self.operator.network_file(env.chain),
-            give_up_block: self.operator.given_up,
+            give_up_block: self.operator.given_up.last().copied(),
             id: End::Joiner(self.index).id(),
             peers_seed: env.time.rng().random(),
         };
@@ -293,11 +293,11 @@ impl Joiner {
         self.check(env, |watch, it, env| watch.on_tick(it, healthy_since, env))?;
 
         let (synced, clock_ms) = (self.synced(now), self.active_faults.clock_ms(now));
-        let given_up = self.operator.given_up;
+        let given_up = self.operator.given_up.len();
         if let Some(process) = &self.process
             && self.operator.tend(process, synced, clock_ms, env)?
         {
-            if self.operator.given_up != given_up {
+            if self.operator.given_up.len() != given_up {
                 self.validator.on_data_destroyed();
                 self.refetch.on_data_destroyed();
             }
@@ -408,7 +408,7 @@ impl Joiner {
                     is_sound,
                     may_lose_roots: self.active_faults.may_lose_roots(),
                     is_full,
-                    given_up: self.operator.given_up,
+                    given_up: &self.operator.given_up,
                     has_confirmed: self.validator.has_confirmed(),
                     synced,
                 },
@@ -446,6 +446,11 @@ impl Joiner {
         process.close(env.time.now());
         self.active_faults.on_store_closed(env.time.now());
         self.refetch.on_store_closed(env.time.now());
+        if let Some(file) = self.operator.file_to_delete(&failure, &self.disk, env.time.now()) {
+            env.time.count("block logs deleted by the operator", 1);
+            self.disk.replace(&file, None);
+            self.on_data_destroyed();
+        }
         if self.active_faults.explain(&failure) { Ok(()) } else { Err(failure.into()) }
     }
 

@@ -1,22 +1,32 @@
 //! A joiner's operator, who gets it a new network file when its trust has ended, gives up its block when it
 //! has halted, and checks that either was right.
 
+use std::path::PathBuf;
+use std::time::Duration;
+
 use alloy_primitives::B256;
 use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::Error;
 
 use crate::chain::Chain;
 use crate::node::Process;
 use crate::promises::{Violation, name, promise};
 use crate::world::Env;
 
+/// No passing read error of the simulator lasts this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 #[derive(Debug, Default)]
 pub(super) struct Operator {
+    /// Since when every opening of the store has asked for a file of the block log to be deleted.
+    asked_since: Option<Duration>,
     /// A newer network file than the first, if one has been needed.
     network: Option<Network>,
     /// The time of the root that the node was synced at when it last saved its history.
     synced_ms: Option<u64>,
-    /// The last block that has been given up. It stays in the settings, as it would in a unit file.
-    pub(super) given_up: Option<B256>,
+    /// The blocks that have been given up. The last stays in the settings, as it would in a unit file.
+    pub(super) given_up: Vec<B256>,
 }
 
 impl Operator {
@@ -28,6 +38,22 @@ impl Operator {
         self.synced_ms = None;
     }
 
+    /// The file that the operator deletes now. A store that can read none of its three records of where it stands
+    /// names that file in its `failure`, and waits.
+    pub(super) fn file_to_delete(
+        &mut self,
+        failure: &Error,
+        disk: &SimFs,
+        now: Duration,
+    ) -> Option<PathBuf> {
+        let named = disk.block_log_files().pop().filter(|path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            failure.to_string().contains(&format!("or delete {name}"))
+        });
+        self.asked_since = named.as_ref().map(|_| self.asked_since.unwrap_or(now));
+        self.asked_since.take_if(|since| now >= *since + PATIENCE).and(named)
+    }
+
     /// Lets the node save its history of validators, and looks at its trust. Returns whether it is to
     /// be restarted with other settings.
     pub(super) fn tend(
@@ -37,6 +63,9 @@ impl Operator {
         clock_ms: u64,
         env: &mut Env<'_>,
     ) -> Result<bool, Violation> {
+        if process.store().is_some() {
+            self.asked_since = None;
+        }
         let (trust, known) = (process.trust(), process.engine().chain());
         let is_of_handovers =
             |it: &&Equivocation| it.first.is_handover() && it.second.is_handover();
@@ -94,7 +123,8 @@ impl Operator {
         let Some(store) = process.store().filter(|_| !process.has_writes()) else {
             return Ok(false);
         };
-        self.given_up = store.lost_base().or(store.base()).map(|own| own.hash());
+        let own = store.lost_base().or(store.base()).map(|own| own.hash());
+        self.given_up.extend(own.filter(|own| self.given_up.last() != Some(own)));
         env.time.count("blocks given up after a halt", 1);
         Ok(true)
     }

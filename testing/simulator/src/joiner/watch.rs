@@ -32,8 +32,9 @@ pub(super) struct Subject<'a> {
     pub(super) may_lose_roots: bool,
     /// Whether its disk has little or no room.
     pub(super) is_full: bool,
-    /// The block that its operator has given up, and whether it has confirmed any to a validator.
-    pub(super) given_up: Option<B256>,
+    /// The blocks that its operator has given up.
+    pub(super) given_up: &'a [B256],
+    /// Whether it has confirmed any block to a validator.
     pub(super) has_confirmed: bool,
     /// The root at which it says that it is synced.
     pub(super) synced: Option<TrustedHeader>,
@@ -101,7 +102,8 @@ impl Watch {
         env: &Env<'_>,
     ) -> Verdict {
         let is_left = |own: &TrustedHeader| {
-            it.given_up == Some(own.hash()) || (env.setup.root_source && env.chain.is_replaced(own))
+            it.given_up.contains(&own.hash())
+                || (env.setup.root_source && env.chain.is_replaced(own))
         };
         let Some(confirmed) = self.confirmed.as_ref().filter(|own| !is_left(own)) else {
             return Ok(());

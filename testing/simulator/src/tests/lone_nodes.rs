@@ -39,6 +39,12 @@ fn a_trial_that_is_rolled_back_on_a_full_disk_is_not_taken_for_damage() {
     }
 }
 
+/// The node has given up a block, and damage then sets its store back to that block's chain.
+#[test]
+fn a_node_that_damage_has_set_back_goes_on_once_its_highest_block_is_given_up() {
+    simulate(Setup::draw(1_561, &[]), false).unwrap();
+}
+
 /// A bad sector is under a confirmed block, and the power goes in the repair that drops it.
 #[test]
 fn a_node_whose_repair_is_cut_short_stands_by_all_that_was_not_damaged() {
