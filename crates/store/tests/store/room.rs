@@ -200,6 +200,18 @@ fn assert_stays_within_limit(
     is_held
 }
 
+/// The next test bounds it: only the parity is over.
+#[test]
+#[should_panic(expected = "the folder has passed the smaller state's limit")]
+fn known_issue_a_block_that_deletes_from_every_page_keeps_the_parity_within_the_new_limit_too() {
+    let (disk, mut store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    let moments = apply(&disk, &mut store, &blocks, header);
+    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
+    assert!(is_within, "the folder has passed the smaller state's limit");
+}
+
 #[test]
 fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit() {
     let (disk, mut store) = before();

@@ -293,11 +293,11 @@ impl Joiner {
         self.check(env, |watch, it, env| watch.on_tick(it, healthy_since, env))?;
 
         let (synced, clock_ms) = (self.synced(now), self.active_faults.clock_ms(now));
-        let given_up = self.operator.given_up.len();
+        let given_up = self.operator.given_up.last().copied();
         if let Some(process) = &self.process
             && self.operator.tend(process, synced, clock_ms, env)?
         {
-            if self.operator.given_up.len() != given_up {
+            if self.operator.given_up.last() != given_up.as_ref() {
                 self.validator.on_data_destroyed();
                 self.refetch.on_data_destroyed();
             }

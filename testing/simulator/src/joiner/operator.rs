@@ -25,7 +25,8 @@ pub(super) struct Operator {
     network: Option<Network>,
     /// The time of the root that the node was synced at when it last saved its history.
     synced_ms: Option<u64>,
-    /// The blocks that have been given up. The last stays in the settings, as it would in a unit file.
+    /// The node's base and its highest block, when it last gave those up. The highest stays in the settings, as it would
+    /// in a unit file.
     pub(super) given_up: Vec<B256>,
 }
 
@@ -46,9 +47,16 @@ impl Operator {
         disk: &SimFs,
         now: Duration,
     ) -> Option<PathBuf> {
+        let is_log = |path: &PathBuf| {
+            path.starts_with(SimFs::STORE) && path.extension().is_some_and(|it| it == "log")
+        };
+        let is_unreadable = |path: &PathBuf| !disk.is_readable(path);
+        // Wrong advice is not taken, and so fails the run.
         let named = disk.block_log_files().pop().filter(|path| {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             failure.to_string().contains(&format!("or delete {name}"))
+                && is_unreadable(path)
+                && disk.files().into_iter().rfind(is_log).as_ref().is_some_and(is_unreadable)
         });
         self.asked_since = named.as_ref().map(|_| self.asked_since.unwrap_or(now));
         self.asked_since.take_if(|since| now >= *since + PATIENCE).and(named)
@@ -123,8 +131,8 @@ impl Operator {
         let Some(store) = process.store().filter(|_| !process.has_writes()) else {
             return Ok(false);
         };
-        let own = store.lost_base().or(store.base()).map(|own| own.hash());
-        self.given_up.extend(own.filter(|own| self.given_up.last() != Some(own)));
+        let own = [store.base(), store.lost_base()];
+        self.given_up = own.iter().flatten().map(TrustedHeader::hash).collect();
         env.time.count("blocks given up after a halt", 1);
         Ok(true)
     }

@@ -32,7 +32,7 @@ pub(super) struct Subject<'a> {
     pub(super) may_lose_roots: bool,
     /// Whether its disk has little or no room.
     pub(super) is_full: bool,
-    /// The blocks that its operator has given up.
+    /// The blocks that its operator has last given up.
     pub(super) given_up: &'a [B256],
     /// Whether it has confirmed any block to a validator.
     pub(super) has_confirmed: bool,

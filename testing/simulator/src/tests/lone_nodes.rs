@@ -45,6 +45,11 @@ fn a_node_that_damage_has_set_back_goes_on_once_its_highest_block_is_given_up() 
     simulate(Setup::draw(1_561, &[]), false).unwrap();
 }
 
+#[test]
+fn a_store_that_can_read_no_record_of_its_floor_goes_on_once_its_operator_takes_its_advice() {
+    simulate(Setup::draw(2_500_000_002_292, &[]), false).unwrap();
+}
+
 /// A bad sector is under a confirmed block, and the power goes in the repair that drops it.
 #[test]
 fn a_node_whose_repair_is_cut_short_stands_by_all_that_was_not_damaged() {
