@@ -72,3 +72,9 @@ A copy is proved fair only if it still shows its bug on the release that had it.
 ## Not read
 
 The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `traps/votes/handovers.rs`, of most of `going_back.rs` and of most of `source_faults/`; `testing/interop`; the lab's runner; and a few smaller files.
+
+## Since the review
+
+The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them. The other looser verdicts stand.
+
+The adapted `second_chain_erases_confirmed_blocks` was not fair after all: on 0.3.0 it stopped at an assertion before its verdict. A second copy shows the loss on 0.3.0 and none on this version, in all three modes.

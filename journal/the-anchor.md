@@ -84,3 +84,13 @@ A base that damage has left below the named block now goes with it.
 The simulator's judge knew only of the last block that the operator had named, and so objected when the node left a block that had been named earlier. It now knows all of them.
 
 **Seed 2500000002292: nobody took the store's advice.** Bad sectors lay in the end of the log, the mark and the block log, all without parity. The store then waits and names a file to delete, as it should. The simulator's operator now deletes that file after a minute, and the judges count that as destroyed data.
+A review (model-labelled) found both changes too kind. The judge now excuses only the base and the highest block of the last giving up, and the operator deletes the file only if the simulated disk really cannot read that file and the end of the log.
+The review also asked whether a flag that is left in a unit can give up a base of the new chain, once the block log is lost and the old block counts as lost again. That has not been tried.
+
+## Found by a tester on the real programs
+
+**An old restart file erased confirmed blocks.** A node confirmed blocks under a second restart, and was then started with the first restart's file, beside a peer of that line. Any restart file gave up every block of another line, so `finalized` went from 777 to 12.
+A restart file now gives up no block whose history began with a later file. That compares the dates of two acts of a person, and can only refuse: the node says `unlinked`.
+It needs `validators.rlp`. Comparing the block's own date would not, but it would refuse the restart that a misdated block makes necessary.
+
+**Still open.** A confirming node that was away beside released peers can stay `unlinked` for good. After `--give-up-block` a node waits for the next block. Neither has a test yet.

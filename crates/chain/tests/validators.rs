@@ -378,6 +378,26 @@ fn a_restarted_network_vouches_for_no_earlier_header_but_the_one_that_it_goes_on
 }
 
 #[test]
+fn a_restart_gives_up_the_blocks_of_an_earlier_restart_and_never_those_of_a_later_one() {
+    let restart = |file: Network, last: &Header, now_ms| {
+        let file = file.restarted(last, network().validators, now_ms);
+        let first = file.child(last, now_ms + 1, B256::ZERO, &[]);
+        (file, on_disk(&SignedHeader::sign(first, &[key(1)]), 1))
+    };
+    let last = header(Header::default(), 5, 1, None).header;
+    let (earlier, of_earlier) = restart(network(), &last, 20);
+    // The second restart goes on from the first one's block, or is from the same block as the first.
+    for (later, of_later) in
+        [restart(earlier.clone(), &of_earlier, 40), restart(network(), &last, 40)]
+    {
+        let put_back = restored(&history(later.clone(), &[]), earlier.clone());
+        assert!(!put_back.is_before_restart(&of_later));
+    }
+    let (later, _) = restart(network(), &last, 40);
+    assert!(restored(&history(earlier, &[]), later).is_before_restart(&of_earlier));
+}
+
+#[test]
 fn the_unsigned_first_header_is_vouched_for_if_the_genesis_names_its_root() {
     let genesis = larkspur_chain::Genesis::new(0, 0, B256::repeat_byte(1));
     let history = history(Network { genesis: Some(genesis), ..network() }, &[]);

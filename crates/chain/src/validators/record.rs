@@ -50,11 +50,21 @@ impl ValidatorHistory {
     /// Whether only a history that is set aside has the epoch of `header`, and that history
     /// cannot be ours. Being set aside is not enough: it may be from a later file of the same chain.
     pub(super) fn is_of_another_line(&self, header: &Header) -> bool {
-        let has_its_epoch = |known: &&Known| {
-            known.validators(header.epoch).is_some_and(|(handover, _)| handover == header.handover)
-        };
         !self.follows_from_file(header)
-            && self.set_aside.iter().filter(has_its_epoch).any(|other| self.rules_out(other))
+            && self.set_aside_with(header).any(|other| self.rules_out(other))
+    }
+
+    /// Whether `header` is of a history that began with a later network file than the present one.
+    pub(super) fn is_of_a_later_file(&self, header: &Header) -> bool {
+        self.set_aside_with(header)
+            .any(|other| other.first_since_ms > self.network.epoch().timestamp_ms)
+    }
+
+    /// The histories that are set aside, and have the epoch of `header`.
+    fn set_aside_with(&self, header: &Header) -> impl Iterator<Item = &Known> {
+        self.set_aside.iter().filter(|known| {
+            known.validators(header.epoch).is_some_and(|(handover, _)| handover == header.handover)
+        })
     }
 
     /// Whether `other`, which goes further, has other validators for our newest epoch, or has them
