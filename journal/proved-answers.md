@@ -92,3 +92,13 @@ transactions' root unchecked 4, and with the nonce off by one 4. `source_faults/
 Nine older reproducers could not be staged as they were, and showed nothing in adapted copies. Five have a stand-in for Sepolia, which got real roots and no longer gives a block 0 of its own
 (`logs_of_an_abandoned_block`, `subscriber_loses_logs_unnoticed`, `ethers_gets_no_events`, `blob_fee_is_guessed`, `field_in_another_case_is_dropped`). `logs_of_the_abandoned_branch` mines one more block, and sends receipts to its late backend.
 `pinned-denies-transactions`, `filter-skips-heads` and the other `ethers_gets_no_events` have invented blocks or logs, and ran with the flag.
+
+## Found by a tester on the real programs, and still open
+
+The test lasted about five minutes. With two lying sources, four reorganisations and a kill, 116 answers were right, 56 were errors, and two were wrong. None of these finds has a test yet.
+
+- **Both wrong answers were of `eth_feeHistory`:** an altered blob fee, and a shortened range. The headers fix the blob fees, given each block's fork, so `judge_history` should work those out.
+- A source that lacks receipts is not left for the next, since `retry` asks the same one again.
+- An orphaned transaction's receipt is an error and not `null`, although the node had proved its signed bytes.
+
+Pinned backups' tags, another chain's head at a start, subscriptions, pending nonces and calls were not tried.
