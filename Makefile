@@ -28,7 +28,7 @@ test: build-tests
 	@[ "$$(id -u)" != 0 ] || scripts/need e2fsprogs iproute2 mount nftables strace
 	scripts/test all
 	cargo test $(ALL) --doc
-	target/release/examples/embed
+	target/release/examples/ledger
 
 ## test-quick: the tests that are worth running after each edit; under a minute once built
 test-quick: build-tests

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_trie::{EMPTY_CODE, Kind, Leaves};
+use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves};
 
 use crate::access_list::{BadBlock, malformed};
 
@@ -102,6 +102,12 @@ pub struct AccountState {
 impl AccountState {
     /// No nonce, no balance and no code. An account that does not exist reads as this.
     pub const EMPTY: Self = Self { nonce: 0, balance: U256::ZERO, code_hash: EMPTY_CODE };
+}
+
+impl From<Account> for AccountState {
+    fn from(Account { nonce, balance, code_hash, .. }: Account) -> Self {
+        Self { nonce, balance, code_hash }
+    }
 }
 
 impl AccountPatch {

@@ -42,6 +42,12 @@ impl From<Bytes> for Code {
     }
 }
 
+impl From<Code> for Bytecode {
+    fn from(code: Code) -> Self {
+        code.0
+    }
+}
+
 /// One block's state. Keys are hashed, as in the tree.
 pub trait State {
     /// Why a read failed.

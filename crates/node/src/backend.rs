@@ -9,6 +9,7 @@ use larkspur_gateway::{BlockRef, SourceError, Tag, Upstream};
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
+use crate::proposals::Proposals;
 use crate::{Forks, HeadLog, OperatorsWord, Reason, Status, Voting, WordRefused};
 
 /// How the answer to a block ends if it names the block to submit next.
@@ -157,6 +158,11 @@ pub trait Backend: Send + Sync {
     /// Takes the headers of blocks that are about to be submitted, so that a node which is behind can link those to
     /// the highest header that it knows. It ignores any that it cannot trust.
     fn submit_headers(&self, _headers: Vec<SignedHeader>) {}
+
+    /// Its proposals, and the [token](crate::proposals::proposal_token) for making them, if it takes validators' blocks.
+    fn proposals(&self) -> Option<(Arc<Proposals>, B256)> {
+        None
+    }
 
     /// The ticket that the next [`OperatorsWord`] must name.
     fn go_on_ticket(&self) -> Option<B64> {

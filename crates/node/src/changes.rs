@@ -1,20 +1,23 @@
-//! A block, written by hand or by a script as a JSON list of changes to accounts.
+//! A block as a list of changes to accounts, from a program or as JSON.
 //!
 //! A change names only the fields that it sets. A block has all of an account's fields, so the
-//! rest are read from the state that the block is applied to. An empty string or a `null` is
-//! refused: it is what a script writes for a variable that was never set.
+//! rest are read from the state that the block is applied to. In JSON, an empty string or a
+//! `null` is refused: it is what a script writes for a variable that was never set.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, address, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block};
-use larkspur_store::View;
 use larkspur_trie::Leaves;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 use crate::quantity::{Quantity, StorageWord};
+
+/// The account whose slot 0 has the ledger's [commitment](Changes::set_commitment). Its address spells "larkspur", so
+/// nobody has its key, and no contract can be made there.
+pub const COMMITMENT_ADDRESS: Address = address!("0000000000000000000000006c61726b73707572");
 
 /// Why a list of changes gives no block.
 #[derive(Debug, thiserror::Error)]
@@ -25,33 +28,38 @@ pub enum Error {
     /// An account is both deleted and changed.
     #[error("account {0} is deleted, so its change can have no other field")]
     DeletedAndChanged(Address),
-    /// The parent state could not be read.
-    #[error("cannot read the state")]
-    Store(#[from] larkspur_store::Error),
 }
 
-/// A list of changes, not yet applied to any state.
-#[derive(Deserialize)]
+/// A list of changes in any order, with each account once, not yet applied to any state.
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(transparent)]
-pub struct Changes(Vec<Change>);
+pub struct Changes(pub Vec<Change>);
 
-#[derive(Default, PartialEq, Deserialize)]
+/// What happens to one account. A field that is left at its default keeps its value.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
-struct Change {
+pub struct Change {
+    /// The account, which is made if it is missing.
     #[serde(deserialize_with = "crate::address::deserialize")]
-    address: Address,
+    pub address: Address,
+    /// Its new balance.
     #[serde(default, deserialize_with = "balance")]
-    balance: Option<U256>,
+    pub balance: Option<U256>,
+    /// Its new nonce.
     #[serde(default, deserialize_with = "nonce")]
-    nonce: Option<u64>,
+    pub nonce: Option<u64>,
+    /// Its new code. Empty code removes the old.
     #[serde(default, deserialize_with = "code")]
-    code: Option<Bytes>,
+    pub code: Option<Bytes>,
+    /// New values by slot. Zero deletes a slot.
     #[serde(default, deserialize_with = "storage")]
-    storage: BTreeMap<U256, U256>,
+    pub storage: BTreeMap<U256, U256>,
+    /// Whether all its slots are dropped before `storage` is written.
     #[serde(default)]
-    clear_storage: bool,
+    pub clear_storage: bool,
+    /// Whether it is deleted with its storage. No other field may then be set.
     #[serde(default)]
-    delete: bool,
+    pub delete: bool,
 }
 
 fn balance<'de, D: Deserializer<'de>>(json: D) -> Result<Option<U256>, D::Error> {
@@ -95,14 +103,32 @@ fn storage<'de, D: Deserializer<'de>>(json: D) -> Result<BTreeMap<U256, U256>, D
 }
 
 impl Changes {
-    /// The block that makes these changes to the state `parent`.
-    pub fn to_block(&self, parent: &View) -> Result<Block, Error> {
+    /// Has the root commit to 32 bytes of the ledger's own, such as the hash of its consensus block. Call it after
+    /// execution, since a transaction may have touched [`COMMITMENT_ADDRESS`].
+    pub fn set_commitment(&mut self, commitment: B256) {
+        let listed = self.0.iter().position(|change| change.address == COMMITMENT_ADDRESS);
+        let balance = listed.and_then(|at| self.0.swap_remove(at).balance);
+        self.0.push(Change {
+            address: COMMITMENT_ADDRESS,
+            balance,
+            // An EVM deletes an account that is touched and has no nonce, balance or code.
+            nonce: Some(1),
+            storage: [(U256::ZERO, commitment.into())].into(),
+            ..Change::default()
+        });
+    }
+
+    /// The block that makes these changes to a state, whose accounts `parent` reads by their keys.
+    pub fn to_block<E: From<Error>>(
+        &self,
+        parent: impl Fn(&B256) -> Result<Option<AccountState>, E>,
+    ) -> Result<Block, E> {
         let mut accounts = BTreeMap::new();
         let mut codes = BTreeSet::new();
         for change in &self.0 {
-            let account = change.applied_to(parent)?;
+            let account = change.applied_to(&parent)?;
             if accounts.insert(account.key, account).is_some() {
-                return Err(Error::RepeatedAccount(change.address));
+                return Err(Error::RepeatedAccount(change.address).into());
             }
             if let Some(code) = &change.code
                 && !code.is_empty()
@@ -115,15 +141,18 @@ impl Changes {
 }
 
 impl Change {
-    fn applied_to(&self, parent: &View) -> Result<AccountChange, Error> {
+    fn applied_to<E: From<Error>>(
+        &self,
+        parent: impl Fn(&B256) -> Result<Option<AccountState>, E>,
+    ) -> Result<AccountChange, E> {
         let key = keccak256(self.address);
         if self.delete {
             if *self != (Self { address: self.address, delete: true, ..Self::default() }) {
-                return Err(Error::DeletedAndChanged(self.address));
+                return Err(Error::DeletedAndChanged(self.address).into());
             }
             return Ok(AccountChange { key, ..AccountChange::default() });
         }
-        let old = parent.account(&key)?.unwrap_or_default();
+        let old = parent(&key)?.unwrap_or(AccountState::EMPTY);
         let state = AccountState {
             nonce: self.nonce.unwrap_or(old.nonce),
             balance: self.balance.unwrap_or(old.balance),

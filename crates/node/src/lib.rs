@@ -1,4 +1,6 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
+//!
+//! To run one inside your own program, start at [`HostedNode`].
 
 mod address;
 mod advertised;
@@ -12,10 +14,12 @@ pub mod dump;
 mod durable;
 mod equivocation;
 mod head_log;
+mod host;
 pub mod http;
 mod machine;
 mod monitor;
 mod operator;
+pub mod proposals;
 mod quantity;
 mod reason;
 mod root_sources;
@@ -34,6 +38,7 @@ pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use disk_probe::Probing;
 pub use equivocation::Equivocation;
 pub use head_log::HeadLog;
+pub use host::HostedNode;
 pub use larkspur_sync::Voting;
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};

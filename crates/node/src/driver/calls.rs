@@ -16,6 +16,7 @@ use tracing::warn;
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
+use crate::proposals::Proposals;
 use crate::{
     Backend, Equivocation, HeadLog, OperatorsWord, Peer, Reason, Status, SubmitError, TagError,
     VERSION, Voting, WordRefused,
@@ -145,7 +146,7 @@ impl Backend for Node {
     }
 
     fn head_moves(&self) -> Option<watch::Receiver<()>> {
-        Some(self.shared.head_moved.subscribe())
+        Some(self.shared.head_moves.subscribe())
     }
 
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
@@ -268,6 +269,11 @@ impl Backend for Node {
         self.shared.tell(Event::Links(trusted.map(|header| *header).collect()));
     }
 
+    fn proposals(&self) -> Option<(Arc<Proposals>, B256)> {
+        (!self.network.validators.is_empty())
+            .then(|| (self.proposer().clone(), self.proposal_token))
+    }
+
     fn go_on_ticket(&self) -> Option<B64> {
         Some(self.tickets.current())
     }
@@ -303,6 +309,30 @@ impl Backend for Node {
 }
 
 impl Node {
+    pub(crate) fn proposer(&self) -> &Arc<Proposals> {
+        &self.shared.proposals
+    }
+
+    /// See [`HostedNode::wait_for_block`](crate::HostedNode::wait_for_block).
+    pub(crate) fn wait_for_block(
+        &self,
+        number: u64,
+        timeout: Duration,
+    ) -> Result<TrustedHeader, Reason> {
+        let started = Instant::now();
+        loop {
+            let seen = self.shared.head_moves.count();
+            let reason = match self.readable() {
+                Ok((head, _)) if head.number >= number => return Ok(head),
+                Ok(_) => Reason::Following,
+                Err(reason) => reason,
+            };
+            let Some(left) = timeout.checked_sub(started.elapsed()) else { return Err(reason) };
+            // A root can also become fresh between the engine's steps.
+            self.shared.head_moves.wait_for_more(seen, left.min(TICK));
+        }
+    }
+
     fn why_not_synced(&self) -> Reason {
         match readiness::not_synced(&self.shared, &self.net) {
             // Once a node has said `equivocation`, no crash may take that back.

@@ -9,7 +9,7 @@
 //! Only the store writer ever writes to the store, so a stalled disk holds up neither peers nor
 //! `/status`. What is done about the store is decided in [`supervisor`](crate::supervisor).
 
-pub(crate) mod abort_on_panic;
+mod abort_on_panic;
 mod calls;
 mod chunk_files;
 mod clock;
@@ -38,6 +38,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_chain::Network;
 use larkspur_net::NodeId;
 use larkspur_serve::RequestLog;
@@ -46,12 +47,15 @@ use larkspur_sync::{Engine, Freshness, Now};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
+pub use self::abort_on_panic::abort_on_any_panic;
 use self::server::Server;
 use self::shared::Shared;
+use crate::http::Site;
 use crate::operator::Tickets;
+use crate::proposals::proposal_token;
 use crate::supervisor::{Supervisor, Trust};
 use crate::vote_lock::VoteLock;
-use crate::{DataDir, DataDirError, Settings};
+use crate::{DataDir, DataDirError, Monitor, Settings};
 
 /// The name of the engine's thread.
 const SYNC_LOOP: &str = "sync-loop";
@@ -115,6 +119,7 @@ pub struct Node {
     server: Arc<Server>,
     trust: Arc<Trust>,
     tickets: Tickets,
+    proposal_token: B256,
     /// The size of the state, for until the engine has reported on the store.
     first_stored_bytes: Option<u64>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -150,13 +155,12 @@ impl Node {
     }
 
     /// Opens the data folder, joins `network`, and from then on keeps up with it. The caller should
-    /// hold the folder's [lock](DataDir::lock). From now on a panic on any thread ends the process.
+    /// hold the folder's [lock](DataDir::lock). A panic on one of the node's main threads ends the process.
     pub fn start(
         network: Network,
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
-        abort_on_panic::install();
         Self::check(&network, &settings)?;
         settings.warn_of_limits();
         let has_root_source = !settings.root_source.is_empty();
@@ -212,6 +216,7 @@ impl Node {
             server,
             trust: Arc::new(trust),
             tickets: Tickets::new(key.public_key()),
+            proposal_token: proposal_token(&key),
             first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };
@@ -250,6 +255,19 @@ impl Node {
         Ok(node)
     }
 
+    /// What its HTTP interface is given.
+    pub fn site(self: &Arc<Self>, monitor: Arc<Monitor>, settings: &Settings) -> Site {
+        Site {
+            node: self.clone(),
+            monitor,
+            network: self.network.id,
+            memory_bytes: settings.memory_bytes,
+            root_source: self.root_sources(),
+            source_settings: settings.source.clone(),
+            evm_fork: settings.calls.evm_fork,
+        }
+    }
+
     /// Its root sources, if it has any.
     pub fn root_sources(&self) -> Option<crate::RootSources> {
         self.shared.root_sources.clone()
@@ -262,7 +280,9 @@ impl Node {
     ) -> io::Result<Thread> {
         let shared = self.shared.clone();
         let net = self.net.clone();
-        let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
+        let thread = thread::Builder::new()
+            .name(name.into())
+            .spawn(move || abort_on_panic::within(|| run(shared, net)))?;
         let handle = thread.thread().clone();
         self.threads.lock().push(thread);
         Ok(handle)

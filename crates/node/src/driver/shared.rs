@@ -10,10 +10,10 @@ use larkspur_gateway::Follower;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use super::clock::ClockCheck;
 use super::config::large_block_bytes;
+use super::head_watch::HeadMoves;
 use super::inbox::{Inbox, Input};
 use super::last_block::LastBlock;
 use super::offenders::Offenders;
@@ -22,6 +22,7 @@ use super::peer_clocks::PeerClocks;
 use super::root_source::SourceState;
 use super::stopwatch::Stopwatch;
 use crate::disk_probe::DiskProbe;
+use crate::proposals::Proposals;
 use crate::supervisor::Access;
 use crate::{Forks, HeadLog, Passed, RootSources, Settings};
 
@@ -32,6 +33,7 @@ pub(super) struct Shared {
     /// Whether there are validators or a root source.
     pub trusts_anyone: bool,
     pub store: Arc<Access>,
+    pub proposals: Arc<Proposals>,
     /// See [`large_block_bytes`].
     pub large_block_bytes: usize,
     /// The write and the checkpoint that are under way.
@@ -57,9 +59,8 @@ pub(super) struct Shared {
     pub source_state: Mutex<SourceState>,
     /// Why no node can be started in place of this one, which has stopped.
     pub start_failure: Mutex<Option<String>>,
-    /// Told when the root at which the node is synced has changed.
-    pub head_moved: watch::Sender<()>,
-    /// Where each such root is noted, once the node is served over HTTP.
+    pub head_moves: HeadMoves,
+    /// Where each root at which the node is synced is noted, once the node is served over HTTP.
     pub head_log: OnceLock<Arc<HeadLog>>,
     started: Instant,
     stopping: AtomicBool,
@@ -77,13 +78,17 @@ impl Shared {
         let store = Access::new(move |event| events.send(Input::Event(event)))
             .checking_in_background(settings.background_check)
             .keeping_pieces(super::config::recent_piece_bytes(settings));
+        let store = Arc::new(store);
+        let proposals =
+            Proposals::new(store.clone(), chain.clone(), network.clone(), settings.memory_bytes);
         Self {
             inbox,
             chain,
             freshness,
             large_block_bytes: large_block_bytes(settings),
             trusts_anyone: !network.validators.is_empty() || !settings.root_source.is_empty(),
-            store: Arc::new(store),
+            store,
+            proposals: Arc::new(proposals),
             writing: Stopwatch::default(),
             checkpointing: Stopwatch::default(),
             disk_probe: DiskProbe::default(),
@@ -101,7 +106,7 @@ impl Shared {
             follower: OnceLock::new(),
             source_state: Mutex::default(),
             start_failure: Mutex::default(),
-            head_moved: watch::Sender::new(()),
+            head_moves: HeadMoves::default(),
             head_log: OnceLock::new(),
             started: Instant::now(),
             stopping: AtomicBool::new(false),

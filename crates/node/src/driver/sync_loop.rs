@@ -51,7 +51,9 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        vote_lock.set(sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp));
+        let has_caught_up = sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp);
+        vote_lock.set(has_caught_up);
+        shared.proposals.set_caught_up(has_caught_up);
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }
@@ -71,6 +73,7 @@ pub(super) fn run(
     // The store closes meanwhile.
     drop(sync_loop);
     drop(vote_lock);
+    shared.proposals.set_caught_up(false);
     if let Some(header) = unshared {
         shared.last_block.wait_until_sent(&header);
     }

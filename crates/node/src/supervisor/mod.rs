@@ -172,7 +172,11 @@ impl Supervisor {
         }
     }
 
-    fn with_store<T>(&mut self, work: impl FnOnce(&mut Store) -> Result<T>) -> Option<T> {
+    /// Runs `work` on the store, unless that is closed. A failure closes the store.
+    pub(crate) fn with_store<T>(
+        &mut self,
+        work: impl FnOnce(&mut Store) -> Result<T>,
+    ) -> Option<T> {
         if !self.access.is_open() {
             return None;
         }

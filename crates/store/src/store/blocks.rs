@@ -127,7 +127,7 @@ impl Store {
         // Compaction makes a plan void, so room is made first for as much as the last blocks took.
         let last = self.last_blocks;
         self.compact_for(last.planned_bytes.min(last.ratio() * bytes) as u64)?;
-        let prepared = self.prepare_with_room(&blocks);
+        let prepared = self.take_proposed(run).map_or_else(|| self.prepare_with_room(&blocks), Ok);
         let is_planned = prepared.is_ok();
         if let Ok(prepared) = &prepared {
             self.last_blocks = BlockCost { bytes, planned_bytes: prepared.changes.bytes() };

@@ -69,6 +69,7 @@ impl Store {
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
             may_give_up: None,
+            proposed: None,
         };
         if unfinished.is_empty() {
             store.if_there_is_room(Self::drop_orphans_if_complete)?;

@@ -100,7 +100,7 @@ impl Store {
         Ok(cost.bytes)
     }
 
-    fn may_pass_limit(&self, planned_bytes: u64) -> bool {
+    pub(super) fn may_pass_limit(&self, planned_bytes: u64) -> bool {
         self.maintenance.would_pass_limit(&self.writer, with_margin(planned_bytes))
     }
 

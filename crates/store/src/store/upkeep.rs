@@ -18,6 +18,7 @@ impl Store {
             more = self.maintenance.step(&mut self.writer)?;
             more |= self.repack(0)?;
         }
+        self.drop_void_proposal();
         self.publish_disk_use();
         Ok(more)
     }

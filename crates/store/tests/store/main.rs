@@ -32,6 +32,7 @@ mod parity;
 mod patches;
 mod pieces;
 mod pinned;
+mod proposals;
 mod recovery;
 mod released;
 mod returning_sectors;

@@ -1,6 +1,7 @@
 //! `larkspur block`: turns a list of changes into the block after a node's newest.
 //!
-//! The result is a block file, which `sign` adds signatures to and `submit` hands to a node.
+//! The result is a block file, which `sign` adds signatures to and `submit` hands to a node. A node that is
+//! running checks the block as a proposal before any key signs it.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -8,16 +9,20 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use alloy_primitives::{Address, B256};
-use anyhow::{Context, Result, ensure};
+use alloy_primitives::{Address, B256, Bytes};
+use anyhow::{Context, Result, bail, ensure};
+use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
 use larkspur::changes::Changes;
-use larkspur::units;
+use larkspur::proposals::proposal_token;
+use larkspur::{CallError, DataDir, Voter, units};
 use larkspur_chain::{
     Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, validators_hash,
 };
-use larkspur_validator::BlockFile;
+use larkspur_validator::{BlockFile, decode_header};
 use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
 
+use crate::client::Client;
 use crate::store::Source;
 use crate::vote::{ensure_may_vote, wait_for_node};
 
@@ -58,17 +63,30 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     args.source.ensure_no_damage_is_reported()?;
-    let voter = wait_for_node(&args.source.datadir());
+    let datadir = args.source.datadir();
+    let voter = wait_for_node(&datadir);
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();
-        ensure_may_vote(store, &parent, voter?, epoch)?;
-        let block = changes.to_block(&state)?;
-        Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
+        let voter = voter?;
+        ensure_may_vote(store, &parent, voter, epoch)?;
+        let block = changes.to_block(|key| anyhow::Ok(state.account(key)?.map(Into::into)))?;
+        let encoded = block.encode();
+        let [size, limit] = [encoded.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
+        ensure!(
+            encoded.len() <= MAX_BLOCK_BYTES,
+            "the block has {size}, and may have {limit}; split it"
+        );
+        if voter == Voter::CaughtUp {
+            if let Some(root) = root_by_node(&datadir, &parent, &encoded)? {
+                return Ok((parent, root, encoded));
+            }
+            // The node may have failed to answer because it has been paused or stopped meanwhile.
+            ensure_may_vote(store, &parent, wait_for_node(&datadir)?, epoch)?;
+        }
+        Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), encoded))
     })?;
-    let [size, limit] = [block.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
-    ensure!(block.len() <= MAX_BLOCK_BYTES, "the block has {size}, and may have {limit}; split it");
 
     // The parent's time plays no part, or one wrong clock would misdate all later blocks.
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
@@ -80,7 +98,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let redated =
         |(hash, timestamp_ms)| redated(header, hash, timestamp_ms, &args.signing.instead_of);
     let header = if args.signing.keys.is_empty() {
-        as_noted(header, &parent, &args.source.datadir().last_block(), redated)
+        as_noted(header, &parent, &datadir.last_block(), redated)
     } else {
         signers.last_in_epoch_of(&header)?.into_iter().find_map(redated).unwrap_or(header)
     };
@@ -88,6 +106,36 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let unsigned = SignedHeader::sign_handover(header, args.next_validators, &[]);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     print_block(&BlockFile::new(&unsigned, block).sign(&keys)?)
+}
+
+/// The root that the node of `datadir` gives `block` as its next, after `parent`. There is none if that node cannot be
+/// asked: it has no HTTP address that this process can reach, or it is of a release without proposals.
+fn root_by_node(datadir: &DataDir, parent: &Header, block: &Bytes) -> Result<Option<B256>> {
+    let (Ok(client), Ok(Some(key))) = (Client::of_folder(datadir.path()), datadir.read_key())
+    else {
+        return Ok(None);
+    };
+    let params = json!([proposal_token(&key), parent.root, block]);
+    let proposal: Value = match client.rpc()?.call("larkspur_propose", params) {
+        Ok(proposal) => proposal,
+        Err(CallError::Refused { code, message, .. })
+            if code != Some(METHOD_NOT_FOUND_CODE.into()) =>
+        {
+            bail!("the node has not checked the block: {message}")
+        }
+        Err(why) => {
+            note!("the node {why}; the block is checked against the node's folder instead");
+            return Ok(None);
+        }
+    };
+    let header = client.call("larkspur_proposalHeader", json!([proposal["id"], 0]));
+    client.call("larkspur_dropProposal", json!([proposal["id"]]))?;
+    let header = decode_header(&serde_json::from_value::<Bytes>(header?)?)?.header;
+    ensure!(
+        header.parent == parent.hash(),
+        "the node has taken another block meanwhile; try again"
+    );
+    Ok(Some(header.root))
 }
 
 /// `new` with this date, if that gives this `hash`. So a round that has failed can be repeated, and gives the same block.
@@ -120,7 +168,7 @@ fn as_noted(
     {
         header = redated((hash, timestamp_ms)).unwrap_or(new);
     }
-    let noted = serde_json::json!([header.hash(), header.timestamp_ms, new.timestamp_ms]);
+    let noted = json!([header.hash(), header.timestamp_ms, new.timestamp_ms]);
     crate::network::replace(note, &noted.to_string()).ok();
     header
 }

@@ -129,11 +129,14 @@ impl Client {
     }
 
     pub(crate) fn call(&self, method: &'static str, params: Value) -> Result<Value> {
-        let url = format!("http://{}/", self.0).parse()?;
-        RpcClient::with_timeout(url, TIMEOUT).call(method, params).map_err(|error| match error {
+        self.rpc()?.call(method, params).map_err(|error| match error {
             CallError::Refused { message, .. } => anyhow!("the node at {} says: {message}", self.0),
             error => anyhow!(error).context(self.no_answer()),
         })
+    }
+
+    pub(crate) fn rpc(&self) -> Result<RpcClient> {
+        Ok(RpcClient::with_timeout(format!("http://{}/", self.0).parse()?, TIMEOUT))
     }
 
     fn no_answer(&self) -> String {

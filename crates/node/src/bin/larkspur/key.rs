@@ -6,6 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use larkspur::proposals::proposal_token;
 use larkspur::{DataDir, sync_name};
 use larkspur_chain::{SecretKey, address_of};
 use larkspur_net::NodeUrl;
@@ -53,6 +54,12 @@ pub(crate) enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         at: String,
     },
+    /// Print the secret with which a program proposes blocks to a node over JSON-RPC
+    Token {
+        /// The node's data folder
+        #[arg(long, value_name = "DIR")]
+        datadir: PathBuf,
+    },
 }
 
 pub(crate) fn main(command: &Command) -> Result<()> {
@@ -68,6 +75,11 @@ pub(crate) fn main(command: &Command) -> Result<()> {
         }
         Command::Address { file } => address_of(&read(file)?).to_string(),
         Command::Enode { datadir, at } => enode(&DataDir::from(datadir).key()?, at)?,
+        Command::Token { datadir } => {
+            let key = DataDir::from(datadir).read_key()?;
+            proposal_token(&key.context("the data folder has no node.key; start the node first")?)
+                .to_string()
+        }
     };
     crate::print(name + "\n")
 }

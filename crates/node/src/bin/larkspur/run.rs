@@ -12,8 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use larkspur::driver::{Node, StartError};
-use larkspur::http::{AllowList, Probes, Server, Site, Starting};
+use larkspur::driver::{Node, StartError, abort_on_any_panic};
+use larkspur::http::{AllowList, Probes, Server, Starting};
 use larkspur::{Backend, DataDir, Monitor, Settings, units};
 use larkspur_chain::Network;
 use larkspur_store::Error;
@@ -78,6 +78,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: Args) -> Result<()> {
+    abort_on_any_panic();
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let most = args.settings.memory_bytes / MEMORY_PER_WORKER;
     let threads = cores.min(most.clamp(*WORKERS.start(), *WORKERS.end()) as usize);
@@ -236,16 +237,7 @@ impl Launcher {
         // If the system chose the port, the next node must have the one that peers know.
         self.settings.listen = status.listen.unwrap_or(self.settings.listen);
         let monitor = Monitor::start(node.clone(), &self.datadir, &self.settings)?;
-        let site = Site {
-            node: node.clone(),
-            monitor: monitor.clone(),
-            network: network.id,
-            memory_bytes: self.settings.memory_bytes,
-            root_source: node.root_sources(),
-            source_settings: self.settings.source.clone(),
-            evm_fork: self.settings.calls.evm_fork,
-        };
-        self.starting.serve(site);
+        self.starting.serve(node.site(monitor.clone(), &self.settings));
         let version = status.version;
         let commit = crate::COMMIT;
         info!("{version} (commit {commit}) on network {} as {}", network.id, status.enode);

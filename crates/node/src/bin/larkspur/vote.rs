@@ -5,17 +5,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use larkspur::proposals::CATCH_UP_WAIT;
 use larkspur::{DataDir, Voter};
 use larkspur_chain::{Epoch, Header, TrustedHeader};
 use larkspur_store::Store;
 
-/// Time for a node that has just started to dial its peers and listen to them, or to apply a block that has just come.
-const PATIENCE: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How the node of `datadir` stands, once it has had a moment to catch up. Open its store only afterwards.
 pub(crate) fn wait_for_node(datadir: &DataDir) -> Result<Voter> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + CATCH_UP_WAIT;
     loop {
         let voter = Voter::of(datadir).context("cannot tell whether the node has caught up")?;
         if !matches!(voter, Voter::CatchingUp | Voter::CatchingUpAlone)

@@ -17,6 +17,16 @@ const MAX_HEADERS_BYTES: usize = MAX_SUBMITTED_HEADERS * (48 << 10);
 pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Error> {
     let header = params.bytes("header")?;
     let block = params.bytes("block")?;
+    submit(site, header, block, params)
+}
+
+/// Submits `block` under `header`, with the signatures of its chunks that are left in `params`.
+pub(super) fn submit(
+    site: &Site,
+    header: Bytes,
+    block: Bytes,
+    params: &mut Params,
+) -> Result<Value, Error> {
     let header = decode(header)?;
     let signatures = params.object("the list of the chunks' signatures")?.unwrap_or_default();
     let hash = header.header.hash();

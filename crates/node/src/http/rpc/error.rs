@@ -11,6 +11,7 @@ use larkspur_gateway::answers::{AnswerError, Unproved};
 
 use super::params::BlockId;
 use crate::backend::unbroken_from;
+use crate::proposals::ProposalError;
 use crate::{Reason, SubmitError, TagError};
 
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +34,14 @@ pub(in crate::http) enum Error {
     NoFilter,
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Proposal(#[from] ProposalError),
+    #[error("no such proposal is open: it was committed or dropped, or the node has restarted")]
+    UnknownProposal,
+    #[error("this node takes no proposals: it has a root source, or its file names no validators")]
+    NoProposals,
+    #[error("that is not this node's token; `larkspur key token --datadir DIR` prints it")]
+    WrongToken,
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
@@ -104,6 +113,9 @@ impl Error {
             Self::Gateway(AnswerError::NotReached(_) | AnswerError::NotOnChain) => "not_held",
             Self::EvmPanicked(_) | Self::Gateway(_) => "failed",
             Self::Submit(SubmitError::Refused(_)) => "refused",
+            Self::Proposal(ProposalError::Store(_)) => "failed",
+            Self::Proposal(_) | Self::UnknownProposal | Self::WrongToken => "refused",
+            Self::NoProposals => "unsupported",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
@@ -162,6 +174,19 @@ impl From<Error> for ErrorObjectOwned {
             | Error::UnknownFees => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
+            Error::Proposal(error) => match error {
+                ProposalError::NotHeld(_) => -32001,
+                ProposalError::NoState | ProposalError::NotCaughtUp => -32002,
+                ProposalError::NotNext(_) => -32003,
+                ProposalError::TooMany(_) => -32005,
+                ProposalError::Store(_) => INTERNAL_ERROR_CODE,
+                ProposalError::Changes(_)
+                | ProposalError::Malformed
+                | ProposalError::TooLarge(_)
+                | ProposalError::MissingCode(_) => INVALID_PARAMS_CODE,
+            },
+            Error::UnknownProposal => -32001,
+            Error::NoProposals | Error::WrongToken => METHOD_NOT_FOUND_CODE,
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
             Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_))

@@ -13,6 +13,7 @@ use super::filters::Filters;
 use super::heads::Heads;
 use super::hot::Hot;
 use super::params::Params;
+use super::proposals::OpenProposals;
 use super::request::Call;
 use super::source::StateSource;
 use super::{admin, blocks, changes, fees, logs, node, ranges, reads, transactions};
@@ -125,6 +126,20 @@ const NODE_METHODS: [Method<Site>; 12] = [
     ("larkspur_submitHeaders", Waits::ForEngine, admin::submit_headers),
 ];
 
+/// The methods of proposals, which need a running node too.
+const PROPOSAL_METHODS: [Method<OpenProposals>; 5] = [
+    ("larkspur_propose", Waits::ForEngine, OpenProposals::propose),
+    ("larkspur_readProposal", Waits::ForEngine, OpenProposals::read),
+    ("larkspur_proposalHeader", Waits::ForEngine, OpenProposals::header),
+    ("larkspur_commitProposal", Waits::ForEngine, OpenProposals::commit),
+    ("larkspur_dropProposal", Waits::ForEngine, OpenProposals::discard),
+];
+
+/// Whether a validator makes calls of this `method` for its next block.
+pub(super) fn is_of_validator(method: &str) -> bool {
+    method == "larkspur_submitBlock" || PROPOSAL_METHODS.iter().any(|(name, ..)| *name == method)
+}
+
 type Run = dyn Fn(&mut Params) -> Result<Answer, Error> + Send + Sync;
 
 /// A method, with its context.
@@ -155,6 +170,9 @@ impl Methods {
         match site {
             Some(site) => methods.bind(NODE_METHODS, site),
             None => methods.bind(NODE_METHODS.map(not_a_node), source),
+        }
+        if let Some(site) = site {
+            methods.bind(PROPOSAL_METHODS, &Arc::new(OpenProposals::new(site.clone())));
         }
         methods
     }

@@ -19,6 +19,7 @@ mod metrics;
 mod node;
 mod pace;
 mod params;
+mod proposals;
 mod ranges;
 mod reads;
 mod recent;

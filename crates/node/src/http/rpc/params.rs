@@ -203,6 +203,11 @@ impl<'a> Params<'a> {
         Ok(Some(self.tags.resolve(block)))
     }
 
+    /// Whether the next is a string.
+    pub(super) fn is_text(&self) -> bool {
+        self.rest.as_slice().first().is_some_and(|json| json.get().starts_with('"'))
+    }
+
     /// Whether the next is left out or `null`. If so it is passed over.
     fn skip_null(&mut self) -> bool {
         let is_null = self.rest.as_slice().first().is_none_or(|json| json.get() == "null");

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::from_str;
 use serde_json::value::RawValue;
 
+use super::methods::is_of_validator;
 use super::params::list;
 use crate::rpc_client::present;
 
@@ -66,10 +67,10 @@ impl Request {
     }
 }
 
-/// Whether `request` is one call that submits a block.
+/// Whether `request` is one call that proposes or submits a block.
 pub(in crate::http) fn is_submission(request: &[u8]) -> bool {
     let text = str::from_utf8(request).unwrap_or_default().trim_ascii_start();
-    let submits = |method: &RawValue| method.get() == r#""larkspur_submitBlock""#;
+    let submits = |method: &RawValue| from_str(method.get()).is_ok_and(is_of_validator);
     text.starts_with('{') && from_str(text).is_ok_and(|it: Fields| it.method.is_some_and(submits))
 }
 

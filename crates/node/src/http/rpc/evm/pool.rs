@@ -62,7 +62,7 @@ mod tests {
             let output = child.arg("a_panic_fails_its_call").env(IS_CHILD, "1").output().unwrap();
             return assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"));
         }
-        crate::driver::abort_on_panic::install();
+        crate::driver::abort_on_any_panic();
         let workers = Workers::new(threads(1, 0), 1);
         let spawn = async |work: fn() -> Result<u8, Error>| {
             workers.run(Host::of([127, 0, 0, 1].into()), move || catch_panic(work)).await?

@@ -1,0 +1,439 @@
+//! Proposals: blocks that have a root and can be read, and have no signed header yet.
+//!
+//! A proposal is a stack of blocks in memory over a root that the store holds. It writes nothing, and it keeps no view
+//! of the store between reads. So an open proposal delays no repair and no compaction, and a crash loses only the
+//! proposal. A commit is a [submitted](crate::Backend::submit) block like any other.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::map::B256Map;
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use crossbeam_channel::{Receiver, Sender};
+use larkspur_chain::{
+    AccountChange, AccountEdit, AccountState, Block, BlockChanges, Header, MAX_BLOCK_BYTES,
+    Network, SecretKey, TrustedHeader,
+};
+use larkspur_store::{Reader, Store, View};
+use larkspur_sync::ChainReader;
+use larkspur_trie::EMPTY_CODE;
+use parking_lot::Mutex;
+
+use crate::changes::{self, COMMITMENT_ADDRESS, Changes};
+use crate::supervisor::Access;
+
+/// The most proposals that may be open. A read may look through all of them.
+pub const MAX_PROPOSALS: usize = 64;
+
+/// Open proposals may take `--memory` divided by this. With the least memory allowed, that is the densest block.
+const MEMORY_DIVISOR: u64 = 4;
+
+/// How long a proposal waits for the store's writer, before its root is worked out without the writer.
+const WRITER_WAIT: Duration = Duration::from_secs(1);
+
+/// Time for a node that has just started to dial its peers and listen to them, or to apply a block that has just come.
+pub const CATCH_UP_WAIT: Duration = Duration::from_secs(5);
+const CATCH_UP_POLL: Duration = Duration::from_millis(2);
+
+/// Why a proposal cannot be made, read or given a header. The node's state is as it was.
+#[derive(Debug, thiserror::Error)]
+pub enum ProposalError {
+    /// The node has yet to join, or its store is closed for a repair or for lack of room.
+    #[error("this node holds no complete state at the moment; see its status")]
+    NoState,
+    /// The root was never held, or has left the window of held roots.
+    #[error("this node does not hold the root {0}; propose on its newest")]
+    NotHeld(B256),
+    /// The list of changes could mean two things.
+    #[error(transparent)]
+    Changes(#[from] changes::Error),
+    /// The encoded block cannot be decoded.
+    #[error(
+        "the block is malformed: it must be in RLP, with ascending keys, each once, and with no leading zero in a value"
+    )]
+    Malformed,
+    /// The encoded block has this many bytes.
+    #[error("the block has {0} bytes, and may have {MAX_BLOCK_BYTES}; split it")]
+    TooLarge(usize),
+    /// The account with this key gets a code hash, and the block lacks the code.
+    #[error("the account with key {0} gets new code, which the block does not bring")]
+    MissingCode(B256),
+    /// The open proposals are at their limit, of [`MAX_PROPOSALS`] or of this many bytes.
+    #[error("open proposals are limited to {MAX_PROPOSALS}, and to {0} bytes in all; drop some")]
+    TooMany(usize),
+    /// The proposal is not on the state of the node's head, which has this number.
+    #[error(
+        "the proposal is not on the state of this node's head, block {0}, so it cannot be the next block"
+    )]
+    NotNext(u64),
+    /// The validators may have signed the next number already.
+    #[error(
+        "this node has not caught up: it is behind, or no peer has answered since it started, was paused or lost its peers"
+    )]
+    NotCaughtUp,
+    /// The node's disk failed. The node mends damage by itself.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
+}
+
+type Result<T, E = ProposalError> = std::result::Result<T, E>;
+
+/// The secret that lets a caller propose over JSON-RPC to the node that has this `key`.
+pub fn proposal_token(key: &SecretKey) -> B256 {
+    keccak256([b"larkspur proposal token", &key.to_secret_bytes()[..]].concat())
+}
+
+/// A node's side of its proposals.
+pub struct Proposals {
+    store: Arc<Access>,
+    chain: ChainReader,
+    network: Network,
+    /// It has no room, so a plan is sent only at a moment when the writer takes it.
+    plans: (Sender<Plan>, Receiver<Plan>),
+    has_caught_up: AtomicBool,
+    limit_bytes: usize,
+    /// The size of each open proposal.
+    open: Arc<Mutex<Vec<usize>>>,
+}
+
+impl Proposals {
+    pub(crate) fn new(
+        store: Arc<Access>,
+        chain: ChainReader,
+        network: Network,
+        memory_bytes: u64,
+    ) -> Self {
+        Self {
+            store,
+            chain,
+            network,
+            plans: crossbeam_channel::bounded(0),
+            has_caught_up: AtomicBool::new(false),
+            limit_bytes: (memory_bytes / MEMORY_DIVISOR) as usize,
+            open: Arc::default(),
+        }
+    }
+
+    /// What the store's writer is asked to plan.
+    pub(crate) fn plans(&self) -> &Receiver<Plan> {
+        &self.plans.1
+    }
+
+    pub(crate) fn set_caught_up(&self, has_caught_up: bool) {
+        self.has_caught_up.store(has_caught_up, SeqCst);
+    }
+
+    /// The newest block whose state the node holds, however old that block is.
+    pub(crate) fn head(&self) -> Result<TrustedHeader> {
+        let head = self.reader()?.latest().map(|(header, _)| header);
+        head.filter(|head| !self.chain.is_abandoned(head)).ok_or(ProposalError::NoState)
+    }
+
+    /// The head, once nothing says that the validators may have gone past it.
+    pub(crate) fn wait_until_caught_up(&self, timeout: Duration) -> Result<TrustedHeader> {
+        let started = Instant::now();
+        while !self.has_caught_up.load(SeqCst) {
+            if started.elapsed() >= timeout {
+                return Err(ProposalError::NotCaughtUp);
+            }
+            thread::sleep(CATCH_UP_POLL);
+        }
+        self.head()
+    }
+
+    /// The state at a held `root`.
+    pub(crate) fn state(self: &Arc<Self>, root: B256) -> Result<State> {
+        let state = State { node: self.clone(), root, layers: Vec::new() };
+        state.open()?;
+        Ok(state)
+    }
+
+    fn reader(&self) -> Result<Reader> {
+        self.store.reader().ok_or(ProposalError::NoState)
+    }
+
+    fn reserve(&self, bytes: usize) -> Result<Reserved> {
+        let mut open = self.open.lock();
+        if open.len() == MAX_PROPOSALS || open.iter().sum::<usize>() + bytes > self.limit_bytes {
+            return Err(ProposalError::TooMany(self.limit_bytes));
+        }
+        open.push(bytes);
+        Ok(Reserved { open: self.open.clone(), bytes })
+    }
+}
+
+/// One proposal's part of the limits.
+struct Reserved {
+    open: Arc<Mutex<Vec<usize>>>,
+    bytes: usize,
+}
+
+impl Drop for Reserved {
+    fn drop(&mut self) {
+        let mut open = self.open.lock();
+        let at = open.iter().position(|bytes| *bytes == self.bytes).expect("it was reserved");
+        open.swap_remove(at);
+    }
+}
+
+/// A proposed block, which the proposals on top of it share.
+#[derive(Clone)]
+struct Layer {
+    parent_root: B256,
+    content: Arc<Content>,
+}
+
+struct Content {
+    block: Block,
+    encoded: Bytes,
+    codes: B256Map<Bytes>,
+    _reserved: Reserved,
+}
+
+impl Layer {
+    fn find(&self, key: &B256) -> Option<&AccountChange> {
+        let accounts = &self.content.block.accounts;
+        accounts.binary_search_by(|change| change.key.cmp(key)).ok().map(|at| &accounts[at])
+    }
+}
+
+impl BlockChanges for Layer {
+    fn account_count(&self) -> usize {
+        self.content.block.account_count()
+    }
+
+    fn key(&self, at: usize) -> &B256 {
+        self.content.block.key(at)
+    }
+
+    fn account(&self, at: usize) -> AccountEdit<'_> {
+        self.content.block.account(at)
+    }
+
+    fn codes(&self) -> &[Bytes] {
+        self.content.block.codes()
+    }
+}
+
+/// A request to the store's writer for the root after some layers.
+pub(crate) struct Plan {
+    layers: Vec<Layer>,
+    answer: SyncSender<B256>,
+}
+
+impl Plan {
+    /// Answers, if one of the layers is on the store's head and the store can plan the rest.
+    pub(crate) fn run(self, store: &mut Store) -> larkspur_store::Result<()> {
+        let Self { answer, layers } = self;
+        let (Some(first), Some(last)) =
+            (layers.iter().rposition(|layer| layer.parent_root == store.root()), layers.last())
+        else {
+            return Ok(());
+        };
+        let root = store.propose(&layers[first..], last.content.encoded.clone())?;
+        // The caller may drop its proposal as soon as it has the answer, and then counts on the room.
+        drop(layers);
+        if let Some(root) = root {
+            answer.send(root).ok();
+        }
+        Ok(())
+    }
+}
+
+/// The state at a held root, or after a [`Proposal`]. It never changes, and clones are cheap.
+///
+/// Reads fail with [`ProposalError::NotHeld`] once the node holds neither this root nor one that it was built on.
+#[derive(Clone)]
+pub struct State {
+    node: Arc<Proposals>,
+    root: B256,
+    /// The proposed blocks that lead to it, oldest first.
+    layers: Vec<Layer>,
+}
+
+/// A [`State`] for the time of one call: the newest of its roots that is held, and the layers after that.
+struct Opened<'a> {
+    reader: Reader,
+    view: View,
+    layers: &'a [Layer],
+}
+
+impl State {
+    /// Its state root.
+    pub fn root(&self) -> B256 {
+        self.root
+    }
+
+    /// The account at `address`, if there is one.
+    pub fn account(&self, address: Address) -> Result<Option<AccountState>> {
+        self.read(|state| Ok(state.account(&keccak256(address))?))
+    }
+
+    /// The value of a storage slot; zero if there is none.
+    pub fn slot(&self, address: Address, slot: U256) -> Result<U256> {
+        self.read(|state| Ok(state.slot(&keccak256(address), &keccak256(B256::from(slot)))?))
+    }
+
+    /// The code at `address`; empty if there is none.
+    pub fn code(&self, address: Address) -> Result<Bytes> {
+        self.read(|state| Ok(state.code(&keccak256(address))?))
+    }
+
+    /// What was last given to [`Changes::set_commitment`]; zero if nothing was.
+    pub fn commitment(&self) -> Result<B256> {
+        self.slot(COMMITMENT_ADDRESS, U256::ZERO).map(B256::from)
+    }
+
+    /// Proposes the block that makes `changes` to this state.
+    pub fn propose(&self, changes: &Changes) -> Result<Proposal> {
+        let block = self.read(|state| changes.to_block(|key| Ok(state.account(key)?)))?;
+        let encoded = block.encode();
+        check_size(&encoded)?;
+        self.with_block(block, encoded)
+    }
+
+    /// Proposes a block that is encoded already, such as another validator's [`Proposal::block`].
+    pub fn propose_block(&self, encoded: Bytes) -> Result<Proposal> {
+        check_size(&encoded)?;
+        self.with_block(Block::decode(&encoded).map_err(|_| ProposalError::Malformed)?, encoded)
+    }
+
+    fn with_block(&self, block: Block, encoded: Bytes) -> Result<Proposal> {
+        let lists_bytes = size_of_val(&block.accounts[..]) + 2 * size_of_val(&block.codes[..]);
+        let _reserved = self.node.reserve(lists_bytes + 2 * encoded.len())?;
+        let codes = block.codes.iter().map(|code| (keccak256(code), code.clone())).collect();
+        let content = Arc::new(Content { block, encoded, codes, _reserved });
+        // The layers that have been committed are left out, or a chain of proposals would keep every block.
+        let mut layers = self.read(|state| {
+            state.check_codes(&content)?;
+            Ok(state.layers.to_vec())
+        })?;
+        layers.push(Layer { parent_root: self.root, content: content.clone() });
+
+        let (answer, planned) = sync_channel(1);
+        let plan = Plan { layers: layers.clone(), answer };
+        self.node.plans.0.send_timeout(plan, WRITER_WAIT).ok();
+        let root = planned.recv().or_else(|_| {
+            self.read(|state| {
+                let below = state.layers.iter().map(|layer| &layer.content.block);
+                Ok(state.view.root_after(&Vec::from_iter(below.chain([&content.block])))?)
+            })
+        })?;
+        Ok(Proposal(Self { node: self.node.clone(), root, layers }))
+    }
+
+    fn open(&self) -> Result<Opened<'_>> {
+        let reader = self.node.reader()?;
+        let root_before = |at: usize| self.layers.get(at).map_or(self.root, |it| it.parent_root);
+        let held =
+            (0..=self.layers.len()).rev().find_map(|at| Some((at, reader.at(&root_before(at))?)));
+        let (at, view) = held.ok_or(ProposalError::NotHeld(root_before(0)))?;
+        Ok(Opened { reader, view, layers: &self.layers[at..] })
+    }
+
+    /// Runs `read`, and tells the node if the store has failed it.
+    fn read<T>(&self, read: impl FnOnce(&Opened<'_>) -> Result<T>) -> Result<T> {
+        let outcome = read(&self.open()?);
+        if let Err(ProposalError::Store(error)) = &outcome {
+            self.node.store.read_failed(error);
+        }
+        outcome
+    }
+}
+
+fn check_size(block: &[u8]) -> Result<()> {
+    if block.len() > MAX_BLOCK_BYTES { Err(ProposalError::TooLarge(block.len())) } else { Ok(()) }
+}
+
+impl Opened<'_> {
+    /// The layers' changes to one account, newest first.
+    fn changes(&self, key: &B256) -> impl Iterator<Item = &AccountChange> {
+        self.layers.iter().rev().filter_map(move |layer| layer.find(key))
+    }
+
+    fn account(&self, key: &B256) -> larkspur_store::Result<Option<AccountState>> {
+        match self.changes(key).next() {
+            Some(change) => Ok(change.state),
+            None => Ok(self.view.account(key)?.map(AccountState::from)),
+        }
+    }
+
+    fn slot(&self, account: &B256, key: &B256) -> larkspur_store::Result<U256> {
+        for change in self.changes(account) {
+            if let Ok(at) = change.slots.keys().binary_search(key) {
+                return Ok(U256::from_be_slice(change.slots.value(at)));
+            }
+            if change.wipe || change.state.is_none() {
+                return Ok(U256::ZERO);
+            }
+        }
+        self.view.slot(account, key)
+    }
+
+    fn code_hash(&self, account: &B256) -> larkspur_store::Result<B256> {
+        Ok(self.account(account)?.map_or(EMPTY_CODE, |account| account.code_hash))
+    }
+
+    fn code(&self, account: &B256) -> larkspur_store::Result<Bytes> {
+        let hash = self.code_hash(account)?;
+        if hash == EMPTY_CODE {
+            return Ok(Bytes::new());
+        }
+        if let Some(code) = self.layers.iter().find_map(|layer| layer.content.codes.get(&hash)) {
+            return Ok(code.clone());
+        }
+        let missing = || larkspur_store::Error::Damaged(format!("code {hash} is missing"));
+        self.reader.code(&hash)?.ok_or_else(missing)
+    }
+
+    /// A block must bring the code of each account that it gives a new code hash. This store may have that code by
+    /// chance, and another node's store may not.
+    fn check_codes(&self, next: &Content) -> Result<()> {
+        for AccountChange { key, state, .. } in &next.block.accounts {
+            let hash = state.map_or(EMPTY_CODE, |state| state.code_hash);
+            let is_brought = hash == EMPTY_CODE || next.codes.contains_key(&hash);
+            if !is_brought && hash != self.code_hash(key)? {
+                return Err(ProposalError::MissingCode(*key));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A block and the [`State`] after it. Dropping it and the proposals on top of it leaves no trace.
+#[derive(Clone)]
+pub struct Proposal(State);
+
+impl std::ops::Deref for Proposal {
+    type Target = State;
+
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl Proposal {
+    /// The encoded block, which other validators [check](State::propose_block).
+    pub fn block(&self) -> &Bytes {
+        &self.layer().content.encoded
+    }
+
+    /// The header that makes it the node's next block, for the validators to sign.
+    ///
+    /// This fails unless the proposal is on the state of the node's head, and the node has caught up. It waits
+    /// for that for at most [`CATCH_UP_WAIT`].
+    pub fn header(&self, timestamp_ms: u64) -> Result<Header> {
+        let head = self.node.wait_until_caught_up(CATCH_UP_WAIT)?;
+        if head.root != self.layer().parent_root {
+            return Err(ProposalError::NotNext(head.number));
+        }
+        Ok(self.node.network.child(&head, timestamp_ms, self.root, self.block()))
+    }
+
+    fn layer(&self) -> &Layer {
+        self.layers.last().expect("a proposal has a block")
+    }
+}
