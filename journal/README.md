@@ -92,6 +92,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)
 - [No record, no signature](no-record-no-signature.md)
+- [Proposals](proposals.md)
 - [A root source is many machines](many-backends.md) (replaced)
 - [Following heads by three rules](following-heads.md)
 - [Proving a root source's answers](proved-answers.md)
