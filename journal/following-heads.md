@@ -31,8 +31,23 @@ An answer to `eth_config` names no block, so it can only contradict the network 
 Refusing every call on a chain without a list would have broken each released file of a private chain. So without a list the source's description still counts where no late backend could give another:
 the header's fields name the fork, and the block has no excess blob gas. Prague and Osaka share their fields, so only an Osaka from the genesis passes.
 
-The fork id for the handshake still comes from the source. A wrong one costs peers and no answer, and the file's is out of date after each fork.
+A described fork must also have its listed time, since a fork may change the EVM and nothing that `eth_config` shows. At first only its precompiles and blob settings were compared.
+
+The fork id for the handshake is worked out from the file or the schedule. The source's counts only for a fork that those lack: without that, every node would lose its peers at the first fork after its release.
 A node that is another's source gives its description by `larkspur_describeChain`. Passing on `eth_config` would have given clients an unproved answer, and block 0 is too deep to prove.
+
+## A head of another chain
+
+Without a floor, a head with a gap was the source's word, and another backend could have given the chain id.
+
+| option | verdict |
+|---|---|
+| Ask for `finalized` with each head, so that there always is a floor | Rejected, as above. It does nothing for an empty node or a chain without finality. |
+| Link every head to a block of our own | Right, but a node that comes back would fetch every header that it missed. |
+| Prove an old hash in the new head's state (EIP-2935) | Not built. It reaches 8,191 blocks, and only since Prague. |
+| Read the chain id from a transaction of the head, asked for by its hash | Chosen. One answer has both the hash and the id, so no second backend takes part. If the blocks are empty, the walk goes on to a transaction, a block of our own or block 0. |
+
+The body is not hashed for this. The check is against an honest backend of another chain, and a source that lies is trusted for its head anyway.
 
 ## What the simulation found
 
@@ -55,7 +70,7 @@ in 27.8 s and 7,201 calls, from a made-up source that took 50 ms for each. The n
 
 - The code grew. Heads, tags, forks and probes had 1,679 lines, and their replacement has 2,408, with several sources, the floor and `network from-source`. The aim was fewer.
 - An orphan that is newer than the head is `latest` until the next block. Release 0.3.0 caught some of those by asking three more times.
-- Without a floor, a balancer's backend of another chain can give the head, if another backend gives the chain id. That takes a start, or every poll for a root interval.
+- A backend of another chain can still give the head if headers cannot be hashed, if an empty node's first head has no transaction, or if neither a transaction nor a `genesis` exists.
   The first version took any such head at once, and lost the held roots each time. Waiting until the source stops naming our head applies only once peers have served our chain's state, or a foreign first head could never be left.
 - A fork that changes no header field, and that neither the list, the schedule nor any backend knows of, cannot be seen.
 - A walk to the floor is not saved, so a restart begins it again. It was not timed against a real provider.

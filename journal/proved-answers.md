@@ -65,7 +65,6 @@ The aim was fewer lines, and it was missed. `source_client/` (1,841 lines) went,
 - A chain whose headers hash, but whose blooms leave logs out, would get too few logs. No chain that follows Ethereum's consensus rules has such blooms.
 - The pool's word stays advice: a backend that lacks a pending transaction gives `null` for it, and a nonce that does not count it.
 - A restart forgets the transactions that were sent. A replaced one is then an error, and a pending nonce that counts one is an error until a lookup or `txpool_contentFrom` shows it.
-- A source that fails proofs is not left for the next URL. Only following moves between sources.
 
 ## Tests that changed
 
@@ -93,12 +92,19 @@ Nine older reproducers could not be staged as they were, and showed nothing in a
 (`logs_of_an_abandoned_block`, `subscriber_loses_logs_unnoticed`, `ethers_gets_no_events`, `blob_fee_is_guessed`, `field_in_another_case_is_dropped`). `logs_of_the_abandoned_branch` mines one more block, and sends receipts to its late backend.
 `pinned-denies-transactions`, `filter-skips-heads` and the other `ethers_gets_no_events` have invented blocks or logs, and ran with the flag.
 
-## Found by a tester on the real programs, and still open
+## Found by a tester on the real programs
 
-The test lasted about five minutes. With two lying sources, four reorganisations and a kill, 116 answers were right, 56 were errors, and two were wrong. None of these finds has a test yet.
+The test lasted about five minutes. With two lying sources, four reorganisations and a kill, 116 answers were right, 56 were errors, and two were wrong. Both wrong answers were of `eth_feeHistory`: an altered blob fee, and a shortened range.
+The cause was that the node judged the source's answer and then passed it on, so each field that the judge did not name got through. The node now builds this answer too.
 
-- **Both wrong answers were of `eth_feeHistory`:** an altered blob fee, and a shortened range. The headers fix the blob fees, given each block's fork, so `judge_history` should work those out.
-- A source that lacks receipts is not left for the next, since `retry` asks the same one again.
-- An orphaned transaction's receipt is an error and not `null`, although the node had proved its signed bytes.
+| question | chosen | not chosen |
+|---|---|---|
+| Tips | From proved receipts: two calls for each block, kept for all clients. cast asks for ten blocks. | Advice, which costs nothing. But they are facts about mined blocks, and a client cannot tell which field of one answer to doubt. |
+| The next block's fees | By Ethereum's rules, and one call lets the source contradict them. | The rules alone: the OP Stack and BNB Smart Chain have headers that hash, and other rules. The source's word: that was the bug. |
+| The next source | The whole proof is run again with each other source, and finds in the cache what the first gave. | Changing the source inside `retry`: retries nest, and a fallback for one source's missing method would reach only the last. |
+| A pending nonce from the next source | Never: that pool may lack what was sent, and a lower nonce replaces a transaction. | |
+| An orphaned transaction | The index of proved transactions names the block, whose cached body has the signed bytes. That covers those that a client saw in a block or a log. | Noting each transaction that is looked up. |
+| Blocks asked for together | Up to 16, within 120 million gas, which bounds the size of the answers. | 16 of any size: an answer may have 17 MiB. |
 
-Pinned backups' tags, another chain's head at a start, subscriptions, pending nonces and calls were not tried.
+Going through every other method found two more ways for the source's word to reach a client. The hash of a sent transaction of an unknown type was not checked, and a pinned backup gave fees that 0.3.0 had saved unproved.
+A pinned backup also forgot the tags that its node had given. It links a saved tag like a source's answer, since the backup's block may be of a branch that the chain has left.

@@ -78,3 +78,6 @@ The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `tra
 The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them. The other looser verdicts stand.
 
 The adapted `second_chain_erases_confirmed_blocks` was not fair after all: on 0.3.0 it stopped at an assertion before its verdict. A second copy shows the loss on 0.3.0 and none on this version, in all three modes.
+
+The rows on root sources have been mended. `branches` and `going-back` keep a sibling of the same second, and expect no read until its child comes. Those two and `lists` are also played with real hashes under default settings.
+There is a test of a source that limits a filter's addresses, and `a_source_that_lags_never_takes_the_node_back` has a kill.

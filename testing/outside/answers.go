@@ -196,7 +196,9 @@ func (h *history) refusal(i int) {
 	h.hold("http", e, isTimedOut || isTooNew || slices.Contains([]int{-32001, -32002, -32603}, r.Error.Code))
 	switch r.Error.Code {
 	case -32603:
-		h.hold("willing", e, h.during(e, storeTroubles...))
+		// A block is proved with its body, which only the source has.
+		needsSource := h.node.chain.hasRealHashes && strings.HasPrefix(r.Method, "eth_getBlockBy")
+		h.hold("willing", e, h.during(e, storeTroubles...) || needsSource && h.during(e, "source away"))
 	case -32001:
 		if r.Method == getChanges || r.Query != nil && r.Query.IsBefore {
 			if from, _ := r.since(e.place()); !h.heldThroughout(i, from) {

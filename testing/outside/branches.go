@@ -47,8 +47,10 @@ func (n *node) withSource() *source {
 	go http.Serve(listener, s)
 	n.isSourced = true
 	n.begin("sourced")
-	// Its blocks have made-up hashes and fields of their own, which a node gives only from a source that it trusts.
-	n.flags = append(n.flags, "--trust-root-source", "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
+	n.flags = append(n.flags, "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
+	if !n.chain.hasRealHashes { // a node gives blocks with made-up hashes only from a source that it trusts
+		n.flags = append(n.flags, "--trust-root-source")
+	}
 	return s
 }
 
@@ -62,7 +64,12 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "down", http.StatusBadGateway)
 		return
 	}
-	if call.Method == "eth_getLogs" { // of any branch, as go-ethereum gives them by hash
+	isForBody := call.Method == "eth_getBlockReceipts" || call.Method == "eth_getBlockByHash" && call.Params[1] == true
+	if isForBody && s.node.chain.hasRealHashes {
+		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": s.body(call.Method, call.Params[0])})
+		return
+	}
+	if call.Method == "eth_getLogs" && !s.node.chain.hasRealHashes { // of any branch, as go-ethereum gives them by hash
 		log := map[string]any{"address": address(0), "topics": []hash{}, "blockHash": call.Params[0].(map[string]any)["blockHash"]}
 		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": []any{log}})
 		return
@@ -112,6 +119,11 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // asEthereums is a block as a source gives it, with fields that no node can know or work out.
 func (c *chain) asEthereums(b block) map[string]any {
+	if c.hasRealHashes {
+		fields := b.proved()
+		fields["size"], fields["totalDifficulty"] = "0x1", "0x2"
+		return fields
+	}
 	fields := map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent, "stateRoot": b.Root,
 		"timestamp": hexutil.Uint64(b.TimeMs / 1000), "miner": address(int(b.Number)), "extraData": hexutil.Bytes(b.id[:b.Number%32]),
 		"gasLimit": "0x1c9c380", "gasUsed": hexutil.Uint64(b.Size), "baseFeePerGas": hexutil.Uint64(b.TimeMs), "uncles": []hash{},
@@ -119,22 +131,24 @@ func (c *chain) asEthereums(b block) map[string]any {
 		"sha3Uncles": hash{}, "transactionsRoot": b.Block, "receiptsRoot": b.Block, "logsBloom": make(hexutil.Bytes, 256),
 		"difficulty": "0x0", "mixHash": b.Parent, "nonce": make(hexutil.Bytes, 8),
 		"ofLaterFork": map[string]any{"none": nil, "count": 3, "text": "é\"\n"}}
-	if c.namesAccessLists {
-		fields["blockAccessListHash"] = b.Block
-	}
-	if list := b.accessList(); list != nil {
-		fields["blockAccessListHash"] = keccak(list)
+	if named := c.accessListHash(b); named != nil {
+		fields["blockAccessListHash"] = named
 	}
 	return fields
 }
 
-// gave tells whether a client got one of the chain's blocks with all that a source says of it, and nothing else.
+// gave tells whether a client got one of the chain's blocks with all that a source says of it, or else with all that its
+// real hash proves, and nothing else.
 func (c *chain) gave(result []byte) bool {
 	var got, want map[string]any
 	json.Unmarshal(result, &got)
 	for _, b := range slices.Backward(c.all()) {
 		if got["hash"] == b.id.Hex() {
-			check(json.Unmarshal(must(json.Marshal(c.asEthereums(b))), &want))
+			fields := c.asEthereums(b)
+			if c.hasRealHashes {
+				fields = b.proved()
+			}
+			check(json.Unmarshal(must(json.Marshal(fields)), &want))
 			return reflect.DeepEqual(got, want)
 		}
 	}
@@ -167,15 +181,19 @@ type branches struct {
 
 // grow adds blocks to a branch and hands them to its server. It then becomes the source's, if it was not.
 func (b *branches) grow(c *chain, count int) {
-	if b.servers[c] == nil {
-		b.servers[c], b.spare = b.spare[0], b.spare[1:]
-		b.servers[c].mustFollow(c, 0)
-	}
-	// A node leaves its head only for a newer one, and a source's dates are whole seconds.
+	// A node leaves its head only for a newer one, and a source's dates are whole seconds. See meetSiblingOfOneSecond.
 	if left := b.source.branch.Load().head(); c.head().Number+uint64(count) <= left.Number {
 		time.Sleep(time.Until(time.Unix(int64(left.TimeMs/1000+1), 0)))
 	}
 	c.extend(count)
+	b.publish(c)
+}
+
+func (b *branches) publish(c *chain) {
+	if b.servers[c] == nil {
+		b.servers[c], b.spare = b.spare[0], b.spare[1:]
+		b.servers[c].mustFollow(c, 0)
+	}
 	b.servers[c].hand(c, b.servers[c].held()+1)
 	b.source.branch.Store(c)
 }
@@ -211,13 +229,24 @@ func (b *branches) linger() {
 	}
 }
 
-// reorganisations are played twice. If headers name access lists, the node first takes its store back to the common
-// ancestor. No peer has those lists, so it then heals from there.
-func reorganisations() []story {
-	return []story{{"branches", func() { followBranches("branches", false) }}, {"going-back", func() { followBranches("going-back", true) }}}
+// sourceStories are played with made-up hashes and a trusted source, and with real hashes and default settings.
+// If headers name access lists, a node first takes its store back to the common ancestor of a reorganisation.
+// In `going-back` no peer has those lists, so it then heals from there.
+func sourceStories() (stories []story) {
+	for _, suffix := range []string{"", "-proved"} {
+		isProved := suffix != ""
+		stories = append(stories,
+			story{"branches" + suffix, func() { followBranches("branches"+suffix, false, isProved) }},
+			story{"going-back" + suffix, func() { followBranches("going-back"+suffix, true, isProved) }},
+			story{"lists" + suffix, func() { followByLists("lists"+suffix, isProved) }})
+	}
+	return stories
 }
 
-func newBranches(c *chain, genesis []byte, name string, servers int) *branches {
+func newBranches(c *chain, genesis []byte, name string, servers int, isProved bool) *branches {
+	if isProved {
+		c.useRealHashes()
+	}
 	b := &branches{link: newJoiner(c, name), servers: map[*chain]*node{}}
 	b.source = b.joiner.withSource()
 	c.extend(1)
@@ -249,14 +278,14 @@ func (b *branches) stop() {
 	b.joiner.expect("http", !bytes.Contains(must(os.ReadFile(b.joiner.logPath())), []byte(sourceKey)), "its log does not have the source's URL")
 }
 
-func followBranches(name string, namesAccessLists bool) {
+func followBranches(name string, namesAccessLists, isProved bool) {
 	c, genesis := newSlowChain(name, 2*time.Second)
 	c.namesAccessLists = namesAccessLists
-	servers := 7
+	servers := 8
 	if namesAccessLists {
 		servers += 2
 	}
-	b := newBranches(c, genesis, name, servers)
+	b := newBranches(c, genesis, name, servers, isProved)
 	n := b.joiner
 	b.start()
 	for _, tag := range []string{"safe", "finalized"} {
@@ -266,6 +295,7 @@ func followBranches(name string, namesAccessLists bool) {
 	json.Unmarshal(n.call("eth_getBlockByNumber", "latest", false).Result, &final)
 	b.source.final.Store(final.Hash.Hex())
 	b.changeBranches()
+	b.meetSiblingOfOneSecond()
 	if namesAccessLists {
 		b.goBack()
 		b.skipTheAncestor()
@@ -327,6 +357,27 @@ func (b *branches) changeBranches() {
 	}
 }
 
+// meetSiblingOfOneSecond has the source name a rival of the node's head that is no newer. Nothing may be read until its child comes.
+func (b *branches) meetSiblingOfOneSecond() {
+	b.mu.Lock()
+	n, left := b.joiner, b.source.branch.Load()
+	b.grow(left, 1)
+	n.reaches(left, "recovers", "a block")
+	rival := left.fork(left.head().Number - 1)
+	rival.extend(1)
+	rival.amend(func(h *header) { h.TimeMs = left.head().TimeMs })
+	n.fault("a rival of the same second")
+	n.begin("root_source")
+	b.publish(rival)
+	n.stuck("root_source")
+	got := n.callWith(patient, "eth_getBalance", address(0), "latest")
+	n.expect("branch", got.Error != nil && got.Error.Code == -32002, "nothing is read while the source names a rival of the same second: %s", got.Result)
+	b.grow(rival, 1)
+	b.mu.Unlock()
+	n.finish("root_source", noticeMs)
+	b.settles("the child of a rival of the same second")
+}
+
 // goBack abandons a block while the node is complete at it, holds its parent, and gets nothing from its peers.
 func (b *branches) goBack() {
 	b.mu.Lock()
@@ -368,6 +419,7 @@ func (b *branches) troubleTheSource() {
 	n, s := b.joiner, b.source
 	n.fault("a source that is down, and then on another chain")
 	n.begin("root_source")
+	n.begin("source away")
 	s.isDown.Store(true)
 	b.linger()
 	s.isOnOtherChain.Store(true)
@@ -375,6 +427,7 @@ func (b *branches) troubleTheSource() {
 	n.stuck("root_source")
 	s.isOnOtherChain.Store(false)
 	n.finish("root_source", noticeMs)
+	n.finish("source away", noticeMs)
 	b.settles("its source came back")
 
 	claimed := n.held()

@@ -52,9 +52,11 @@ type header struct {
 
 type block struct {
 	header
-	id     hash
-	madeMs int64 // which its own time need not be
-	body   []byte
+	// The hashes by which clients know it and its parent.
+	id, parentID hash
+	eth          *ethBlock // if its chain has real hashes
+	madeMs       int64     // which its own time need not be
+	body         []byte
 	// The most that it takes from the flat size of any part of the state.
 	removedBytes int64
 }
@@ -80,6 +82,8 @@ type chain struct {
 	keepsOldBlocks bool
 	// A root source gives its headers as those after the Amsterdam fork.
 	namesAccessLists bool
+	// A root source gives its blocks as real Ethereum blocks, so a node need not trust that source.
+	hasRealHashes bool
 	// If it is set, those lists exist, and this makes one of its entries.
 	listOf func(entries []any) []byte
 }
@@ -280,7 +284,7 @@ func newSlowChain(name string, interval time.Duration) (*chain, []byte) {
 // fork makes a chain that has the same validators, and the same blocks up to `last`.
 func (c *chain) fork(last uint64) *chain {
 	f := &chain{name: fmt.Sprintf("%s, branch %d", c.file, forks.Add(1)), file: c.file, intervalMs: c.intervalMs, retained: c.retained,
-		signsChunks: c.signsChunks, namesAccessLists: c.namesAccessLists, listOf: c.listOf, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
+		signsChunks: c.signsChunks, namesAccessLists: c.namesAccessLists, hasRealHashes: c.hasRealHashes, listOf: c.listOf, blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
 	for epoch := range c.head().Epoch + 4 {
 		f.sets.Store(epoch, c.validators(epoch))
 	}
@@ -339,7 +343,7 @@ func (c *chain) amend(change func(*header)) {
 	c.blocks = slices.Clone(c.blocks)
 	b := &c.blocks[len(c.blocks)-1]
 	change(&b.header)
-	b.id = b.hash()
+	c.identify(b, c.blocks)
 }
 
 // grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
@@ -391,6 +395,8 @@ func (c *chain) add(state *trie.Trie, changes map[hash][]any, codes [][]byte) {
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocks = append(c.blocks, block{next, next.hash(), int64(next.TimeMs - c.aheadMs.Load()), body, c.removedBytes})
+	b := block{header: next, madeMs: int64(next.TimeMs - c.aheadMs.Load()), body: body, removedBytes: c.removedBytes}
+	c.identify(&b, c.blocks)
+	c.blocks = append(c.blocks, b)
 	c.removedBytes = 0
 }

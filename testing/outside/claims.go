@@ -66,7 +66,7 @@ var claims = map[string]string{
 	"sybils":    "2: many keys on few addresses get neither all slots nor all of the uplink",
 	"clients":   "no client keeps another out",
 	"one voice": "4: it answers no read while it says that it is syncing",
-	"as given":  "a block is exactly its root source's, and no read of state goes there",
+	"as given":  "a block is exactly its root source's, or all that its hash proves if the source is not trusted, and no read of state goes there",
 	"passes on": "5: the headers, blocks, handovers, code and access lists that a peer gets are the chain's",
 	"joining":   "1, 5: a joiner answers no read, and no request that names a root",
 	"pieces":    "5: a piece has exactly what its hash stands for, and is sent without a fresh pivot, unless it names a root",

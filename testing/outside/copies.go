@@ -187,6 +187,6 @@ func (h *history) log(e event) {
 		h.logs[e.Value] = slices.DeleteFunc(kept, func(b block) bool { return b.id == e.Log.BlockHash })
 		return
 	}
-	h.hold("logs", e, len(kept) == 0 || kept[len(kept)-1].id == p.block().Parent && kept[0].Number+uint64(len(kept)) == p.number)
+	h.hold("logs", e, len(kept) == 0 || kept[len(kept)-1].id == p.block().parentID && kept[0].Number+uint64(len(kept)) == p.number)
 	h.logs[e.Value] = append(kept, p.block())
 }

@@ -179,7 +179,7 @@ type listFollower struct {
 	spoil   func(entries []any) []any // if it is set, what is wrong with the next lists
 }
 
-func newListFollower(name string, branches int) *listFollower {
+func newListFollower(name string, branches int, isProved bool) *listFollower {
 	c, genesis := newSlowChain(name, 2*time.Second)
 	f := &listFollower{}
 	c.namesAccessLists = true
@@ -189,7 +189,7 @@ func newListFollower(name string, branches int) *listFollower {
 		}
 		return encode(entries...)
 	}
-	f.branches = newBranches(c, genesis, name, branches)
+	f.branches = newBranches(c, genesis, name, branches, isProved)
 	n := f.joiner.ownFile()
 	replaceFile(n.network, fmt.Appendf(readFile(n.network), "[eth]\ngenesis = %q\nfork_hash = \"0x%x\"\n", c.all()[0].id, forkHash))
 	f.listers = []*lister{n.addLister(2, false), n.addLister(1, true), n.addLister(2, true)}
@@ -197,8 +197,8 @@ func newListFollower(name string, branches int) *listFollower {
 	return f
 }
 
-func followByLists() {
-	f := newListFollower("lists", 5)
+func followByLists(name string, isProved bool) {
+	f := newListFollower(name, 5, isProved)
 	f.followThroughFaults()
 	f.useProvider()
 	f.healOverLists()
@@ -211,7 +211,7 @@ func followByLists() {
 // reorganiseAtRandom leaves branches at any depth, after blocks that were skipped or applied together, and around crashes.
 func reorganiseAtRandom() {
 	const rounds = 20
-	f := newListFollower("lists-random", rounds+1)
+	f := newListFollower("lists-random", rounds+1, false)
 	n := f.joiner
 	for range rounds {
 		f.allMake(pick[int32](serves, serves, refuses))
@@ -330,18 +330,24 @@ func (f *listFollower) useProvider() {
 
 	n.fault("a source that fails for a moment")
 	n.begin("root_source")
+	n.begin("source away")
 	s.isDown.Store(true)
 	s.parentMs.Store(100)
 	f.goOn(2, nil)
 	missed := s.branch.Load().head().Number
 	sleep(hearingMs)
 	s.isDown.Store(false)
+	n.finish("source away", 0)
 	f.readsThrough("a source's return", func(s status) bool { return number(s) >= missed })
 	s.parentMs.Store(0)
 	n.finish("root_source", 0)
 
 	nonce := n.callWith(patient, "eth_getTransactionCount", address(0), "pending")
-	n.expect("as given", string(nonce.Result) == fmt.Sprintf("%q", pendingNonce), "a pending nonce is the source's: %s, %v", nonce.Result, nonce.Error)
+	if n.chain.hasRealHashes {
+		n.expect("as given", nonce.Error != nil && nonce.Error.Code == -32001, "a pending nonce that no transaction accounts for is refused: %s", nonce.Result)
+	} else {
+		n.expect("as given", string(nonce.Result) == fmt.Sprintf("%q", pendingNonce), "a pending nonce is the source's: %s, %v", nonce.Result, nonce.Error)
+	}
 	got := n.callWith(patient, "eth_sendRawTransaction", "0x02c0").Error
 	n.expect("as given", got != nil && got.Code == -32000 && got.Message == "nonce too low", "a client gets only the phrase of a refusal: %v", got)
 }

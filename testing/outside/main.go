@@ -80,8 +80,8 @@ type story struct {
 func play() {
 	chosen := regexp.MustCompile(*only)
 	for _, act := range [][]story{
-		append(reorganisations(), []story{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
-			{"laggard", meetLaggardAfterCrash}, {"swarm", swarm}, {"lists", followByLists}}...),
+		append(sourceStories(), []story{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
+			{"laggard", meetLaggardAfterCrash}, {"swarm", swarm}}...),
 		confirmations(),
 		append(followers(), story{"endless", callWithoutEnd}),
 		slices.Concat(networkFiles(), restarts(), []story{

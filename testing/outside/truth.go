@@ -43,7 +43,7 @@ func (r *read) trueAt(p place) bool {
 			Number                      hexutil.Uint64
 			Hash, ParentHash, StateRoot hash
 		}
-		return json.Unmarshal(r.Result, &got) == nil && uint64(got.Number) == b.Number && got.Hash == b.id && got.ParentHash == b.Parent && got.StateRoot == b.Root
+		return json.Unmarshal(r.Result, &got) == nil && uint64(got.Number) == b.Number && got.Hash == b.id && got.ParentHash == b.parentID && got.StateRoot == b.Root
 	}
 	root := b.Root
 	key, slotKey := keccak(r.Address[:]), keccak(r.Slot[:])

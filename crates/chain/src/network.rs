@@ -121,6 +121,12 @@ pub struct EthFork {
     /// The `baseFeeUpdateFraction` of blob gas. If left out, it is what mainnet had when that fork began.
     #[serde(default)]
     pub blob_fraction: Option<u64>,
+    /// The `target` number of blobs in a block, with the same default.
+    #[serde(default)]
+    pub blob_target: Option<u64>,
+    /// The `max` number of blobs in a block, with the same default.
+    #[serde(default)]
+    pub blob_max: Option<u64>,
 }
 
 /// Why a network file cannot be used.

@@ -16,10 +16,11 @@ mod watchdog;
 
 pub use alloy_consensus::Header;
 pub use alloy_eips::eip2935;
+pub use alloy_eips::eip7840::BlobParams;
 pub use alloy_rpc_types_eth::state::StateOverride;
 pub use alloy_rpc_types_eth::{BlockOverrides, TransactionRequest};
 
 pub use self::call::{Call, GAS_CAP, Request};
 pub use self::database::{Code, State};
 pub use self::error::{Error, Failure};
-pub use self::rules::{Fork, ForkConfig, Rules};
+pub use self::rules::{Fork, ForkConfig, Rules, schedule};

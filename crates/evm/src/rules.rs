@@ -84,10 +84,21 @@ pub struct ForkConfig {
     system_contracts: Option<BTreeMap<String, Address>>,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
+impl ForkConfig {
+    /// Whether only their times tell the two apart.
+    pub fn shows_same_as(&self, other: &Self) -> bool {
+        self.blob_schedule == other.blob_schedule
+            && self.precompiles == other.precompiles
+            && self.system_contracts == other.system_contracts
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct BlobSchedule {
     base_fee_update_fraction: u64,
+    target: Option<u64>,
+    max: Option<u64>,
 }
 
 /// What a call needs to know of a chain's settings.
@@ -97,6 +108,10 @@ pub struct Rules {
     pub fork: Fork,
     /// What the price of blob gas is computed with. It also changes between forks.
     pub blob_fraction: u64,
+    /// The number of blobs in a block at which that price stays as it is.
+    pub blob_target: u64,
+    /// The most blobs in a block.
+    pub blob_max: u64,
     /// Whether the fork is only the operator's word. The chain may then have precompiles of its own, so a call
     /// to an address where one could be is an error.
     pub is_assumed: bool,
@@ -116,7 +131,23 @@ impl From<Fork> for Rules {
 
 impl Rules {
     fn new(fork: Fork, blobs: BlobParams) -> Self {
-        Self { fork, blob_fraction: blobs.update_fraction as u64, is_assumed: false }
+        Self {
+            fork,
+            blob_fraction: blobs.update_fraction as u64,
+            blob_target: blobs.target_blob_count,
+            blob_max: blobs.max_blob_count,
+            is_assumed: false,
+        }
+    }
+
+    /// How blob gas is priced, in a block and in the next.
+    pub fn blob_params(&self) -> BlobParams {
+        BlobParams {
+            update_fraction: self.blob_fraction.into(),
+            target_blob_count: self.blob_target,
+            max_blob_count: self.blob_max,
+            ..if self.fork >= Fork::Osaka { BlobParams::osaka() } else { BlobParams::cancun() }
+        }
     }
 
     /// The rules of the `fork` that the operator has chosen, on a chain whose own rules are `known`, if they are.
@@ -146,6 +177,8 @@ impl Rules {
     pub fn with_blobs_of(mut self, config: &ForkConfig) -> Self {
         if let Some(blobs) = config.blob_schedule {
             self.blob_fraction = blobs.base_fee_update_fraction;
+            self.blob_target = blobs.target.unwrap_or(self.blob_target);
+            self.blob_max = blobs.max.unwrap_or(self.blob_max);
         }
         self
     }
@@ -168,7 +201,7 @@ impl Rules {
 }
 
 /// The forks of a public network, in order.
-fn schedule(chain_id: u64) -> Vec<(EthereumHardfork, ForkCondition)> {
+pub fn schedule(chain_id: u64) -> Vec<(EthereumHardfork, ForkCondition)> {
     match chain_id {
         1 => EthereumHardfork::mainnet().into(),
         560_048 => EthereumHardfork::hoodi().into(),

@@ -205,7 +205,7 @@ fn config(time: u64, more: &[u64], contracts: Value) -> ForkConfig {
 #[test]
 fn a_fork_is_known_by_its_header_and_precompiles_and_any_other_has_no_rules() {
     let rules = |chain, config| Rules::from_config(chain, &config, &header(0));
-    let known = |fork| Some(Rules { fork, blob_fraction: 5, is_assumed: false });
+    let known = |fork| Some(Rules { blob_fraction: 5, ..Rules::from(fork) });
     assert_eq!(rules(7, config(0, &[], json!({}))), known(Fork::Prague));
     assert_eq!(rules(7, config(u64::MAX, &[0x100], json!(null))), known(Fork::Osaka));
     assert_eq!(rules(7, config(0, &[0x64], json!({}))), None);

@@ -97,7 +97,10 @@ impl ForkList {
         time: u64,
         chosen: Option<Fork>,
     ) -> Result<Rules, NoRules> {
-        let listed_at = |timestamp| self.listed_at(chain_id, header, hash, timestamp);
+        // A header that does not hash has a field that we do not know, and so may be of a fork that we do not know.
+        let is_hashed = header.hash_slow() == hash;
+        let counts = is_hashed || (chosen.is_some() && !self.listed.is_empty());
+        let listed_at = |timestamp| self.listed_at(chain_id, header, timestamp).filter(|_| counts);
         let listed = listed_at(header.timestamp);
         let mut begun = self.described.range(..=header.timestamp).map(|(_, fork)| fork);
         let is_described =
@@ -117,7 +120,15 @@ impl ForkList {
         let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
         let agrees = |config: &ForkConfig| match chosen {
             Some(_) => !is_price_open || rules.with_blobs_of(config) == rules,
-            None => Rules::from_config(chain_id, config, header) == Some(rules),
+            // A fork may change the EVM and nothing that `eth_config` shows, so its time must be known too.
+            None => {
+                Rules::from_config(chain_id, config, header) == Some(rules)
+                    && self
+                        .listed
+                        .iter()
+                        .rfind(|it| it.time <= header.timestamp)
+                        .is_none_or(|it| it.time == config.activation_time)
+            }
         };
         let is_contradicted = match listed {
             // A backend that still describes an earlier fork of the list is only late.
@@ -139,23 +150,20 @@ impl ForkList {
     }
 
     /// The listed rules at `timestamp`, if they fit the fields of `header`.
-    fn listed_at(
-        &self,
-        chain_id: u64,
-        header: &Header,
-        hash: B256,
-        timestamp: u64,
-    ) -> Option<Rules> {
+    fn listed_at(&self, chain_id: u64, header: &Header, timestamp: u64) -> Option<Rules> {
         if self.listed.is_empty() {
-            // A header that does not hash has a field that we do not know.
-            let rules = Rules::from_schedule(chain_id, &Header { timestamp, ..header.clone() });
-            return rules.filter(|_| header.hash_slow() == hash);
+            return Rules::from_schedule(chain_id, &Header { timestamp, ..header.clone() });
         }
         let listed = self.listed.iter().rfind(|it| it.time <= timestamp)?;
         let name = IntoDeserializer::<serde::de::value::Error>::into_deserializer(&*listed.name);
         let fork = Fork::deserialize(name).ok().filter(|fork| fork.fits(header))?;
         let usual = Rules::from(fork);
-        Some(Rules { blob_fraction: listed.blob_fraction.unwrap_or(usual.blob_fraction), ..usual })
+        Some(Rules {
+            blob_fraction: listed.blob_fraction.unwrap_or(usual.blob_fraction),
+            blob_target: listed.blob_target.unwrap_or(usual.blob_target),
+            blob_max: listed.blob_max.unwrap_or(usual.blob_max),
+            ..usual
+        })
     }
 
     /// The `described` rules, if no fork that the source's backend may have missed or seen put off could change them.
@@ -167,7 +175,7 @@ impl ForkList {
     ) -> Result<Rules, NoRules> {
         let unlisted = NoRules::Unlisted(header.number);
         if !self.listed.is_empty() {
-            return Err(unlisted);
+            return Err(NoRules::Unknown);
         }
         let config = described.ok_or(NoRules::Unknown)?;
         let rules = Rules::from_config(chain_id, config, header).ok_or(NoRules::Unknown)?;
@@ -178,6 +186,11 @@ impl ForkList {
             _ => false,
         };
         let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
+        // A fork that shows no difference from the one before has changed something else.
+        let mut earlier = self.described.range(..config.activation_time).map(|(_, it)| it);
+        if earlier.any(|it| it.shows_same_as(config)) {
+            return Err(NoRules::Unknown);
+        }
         if is_fork_open || is_price_open { Err(unlisted) } else { Ok(rules) }
     }
 }
@@ -201,6 +214,8 @@ pub fn forks_to_list(config: &Value, chain_id: u64, head: &Header) -> Vec<EthFor
             name: rules.map_or("unknown".into(), |it| format!("{:?}", it.fork).to_lowercase()),
             time: fork.activation_time,
             blob_fraction: rules.map(|it| it.blob_fraction),
+            blob_target: rules.map(|it| it.blob_target),
+            blob_max: rules.map(|it| it.blob_max),
         })
     };
     ["current", "next"].into_iter().filter_map(|it| entry(&config[it])).collect()

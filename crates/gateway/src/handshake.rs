@@ -1,9 +1,13 @@
 //! What a source says of its chain, for the handshake with Ethereum peers.
 //!
 //! No client's answer depends on this, and a wrong value only costs peers. So what the network file leaves out is taken
-//! from the source, and is asked for again in case another chain's backend gave it.
+//! from the source, and is asked for again in case another chain's backend gave it. The fork id (EIP-2124) is worked out
+//! from the file or the public schedule, unless the source describes a fork that those lack.
+
+use std::collections::BTreeSet;
 
 use alloy_consensus::constants::{HOODI_GENESIS_HASH, MAINNET_GENESIS_HASH, SEPOLIA_GENESIS_HASH};
+use alloy_hardforks::{ForkCondition, ForkHash};
 use alloy_primitives::{B256, FixedBytes, U64};
 use larkspur_chain::{EthChain, Network};
 use serde::{Deserialize, Serialize};
@@ -29,12 +33,7 @@ pub struct Description {
 impl Description {
     /// What the operator's file says, or else what is known of a public network. No source can change that.
     pub fn of(network: &Network) -> Self {
-        let public = match network.id {
-            1 => Some(MAINNET_GENESIS_HASH),
-            560_048 => Some(HOODI_GENESIS_HASH),
-            11_155_111 => Some(SEPOLIA_GENESIS_HASH),
-            _ => None,
-        };
+        let public = public_genesis(network.id);
         let genesis = network.eth.map(|it| it.genesis).or(public);
         let usual_id = (public.is_some() && genesis == public).then_some(network.id);
         let network_id = network.eth.and_then(|it| it.network_id).or(usual_id);
@@ -71,7 +70,24 @@ impl Description {
         Ok(())
     }
 
-    /// The handshake's values, if it has them all.
+    /// The handshake's values at a head of this `time`.
+    pub fn chain_at(&self, network: &Network, time: u64) -> Option<EthChain> {
+        let Some((mut chain, times)) = scheduled(network) else { return self.chain() };
+        // A backend that describes a fork from before the first of those is only late.
+        let is_new =
+            |time: u64| !times.contains(&time) && times.first().is_none_or(|it| time > *it);
+        let described = ["current", "next"].map(|it| self.config[it]["activationTime"].as_u64());
+        if described.into_iter().flatten().any(is_new) && self.chain().is_some() {
+            return self.chain();
+        }
+        while (1..=time).contains(&chain.fork_next) && times.contains(&chain.fork_next) {
+            chain.fork_hash = (ForkHash(chain.fork_hash.0) + chain.fork_next).0.into();
+            chain.fork_next = times.iter().copied().find(|it| *it > chain.fork_next).unwrap_or(0);
+        }
+        Some(EthChain { network_id: self.network_id, ..chain })
+    }
+
+    /// The same by the source's word alone, if it has said all.
     pub fn chain(&self) -> Option<EthChain> {
         Some(EthChain {
             network_id: self.network_id,
@@ -81,4 +97,35 @@ impl Description {
             latest: None,
         })
     }
+}
+
+fn public_genesis(chain_id: u64) -> Option<B256> {
+    match chain_id {
+        1 => Some(MAINNET_GENESIS_HASH),
+        560_048 => Some(HOODI_GENESIS_HASH),
+        11_155_111 => Some(SEPOLIA_GENESIS_HASH),
+        _ => None,
+    }
+}
+
+/// The chain as the file has it, or a public one before its first fork by time. With it come the times of its forks.
+fn scheduled(network: &Network) -> Option<(EthChain, Vec<u64>)> {
+    if let Some(chain) = network.eth {
+        return Some((chain, network.forks.iter().map(|it| it.time).collect()));
+    }
+    let genesis = public_genesis(network.id)?;
+    let (mut numbers, mut times) = (BTreeSet::new(), Vec::new());
+    for (_, condition) in larkspur_evm::schedule(network.id) {
+        match condition {
+            ForkCondition::Block(number) | ForkCondition::TTD { fork_block: Some(number), .. } => {
+                numbers.insert(number);
+            }
+            ForkCondition::Timestamp(time) => times.push(time),
+            _ => {}
+        }
+    }
+    let fork_hash =
+        numbers.range(1..).fold(ForkHash::from(genesis), |hash, it| hash + *it).0.into();
+    let fork_next = times.iter().copied().find(|it| *it > 0).unwrap_or(0);
+    Some((EthChain { network_id: None, genesis, fork_hash, fork_next, latest: None }, times))
 }

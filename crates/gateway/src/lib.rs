@@ -17,6 +17,6 @@ pub use handshake::{DESCRIPTION_METHOD, Description};
 pub use header::{hashed_header, vouched_header};
 pub use heads::{
     BlockRef, Call, Canonical, Due, Follower, FollowerConfig, FollowerNotes, FollowerStatus, Tag,
-    tagged_block,
+    link_tag, tagged_block,
 };
 pub use upstream::Upstream;

@@ -123,7 +123,8 @@ impl Chain<'_> {
     /// Fetches the bodies of these blocks together. A failure is met again when a body is wanted.
     pub(super) fn prefetch_bodies(&self, mut blocks: Vec<&Link>) -> Result<()> {
         blocks.retain(|it| {
-            self.caches.bodies.get(it.hash).is_none()
+            it.header().is_ok_and(|it| it.transactions_root != EMPTY_ROOT_HASH)
+                && self.caches.bodies.get(it.hash).is_none()
                 && self.caches.unencodable.get(&it.hash).is_none()
         });
         if blocks.len() < 2 {
@@ -173,8 +174,9 @@ impl Chain<'_> {
                 + uncles.length()
                 + withdrawals.as_ref().map_or(0, Encodable::length),
         );
+        let place = crate::BlockRef { number: block.number, hash: block.hash };
         for transaction in &transactions {
-            self.caches.places.insert(transaction.hash, block.number);
+            self.caches.places.insert(transaction.hash, place);
         }
         let uncles = uncles.iter().map(EthHeader::hash_slow).collect();
         Ok(Body { transactions, withdrawals, uncles, size })

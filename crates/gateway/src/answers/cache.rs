@@ -73,8 +73,8 @@ pub(super) struct Caches {
     pub receipts: Parts<Receipts>,
     /// Blocks whose bodies a trusted source gives in another encoding than Ethereum's.
     pub unencodable: Cache<B256, ()>,
-    /// The number of a proved block that has the transaction. The chain may have left that block.
-    pub places: Cache<B256, u64>,
+    /// A proved block that has the transaction. The chain may have left that block.
+    pub places: Cache<B256, crate::BlockRef>,
     /// Transactions whose signed bytes the node has seen, by hash.
     pub signed: Cache<B256, Signed>,
     /// The sender and nonce of each that the source has taken or shown.

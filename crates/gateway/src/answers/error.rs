@@ -52,6 +52,8 @@ pub enum Unproved {
          (`larkspur network from-source` writes the forks)"
     )]
     BlobPrice(u64),
+    #[error("the root source has other fees than Ethereum's rules give for the node's headers")]
+    OtherFees,
     // Indexers know these phrases from go-ethereum and from providers, and go on with the range that is named.
     #[error(
         "exceed maximum block range: this node cannot prove so many logs in one call. \
@@ -68,9 +70,18 @@ impl AnswerError {
             self,
             Self::Lacks(_)
                 | Self::Contradicts(_)
-                | Self::Unproved(Unproved::Encoding)
+                | Self::Unproved(Unproved::Encoding | Unproved::OtherFees)
                 | Self::Source(Malformed(_) | Refused(..) | LacksLogs)
         )
+    }
+
+    /// Whether another source may do better.
+    pub fn may_be_one_sources(&self) -> bool {
+        use SourceError::{OutOfTime, OverShare};
+        match self {
+            Self::Source(failure) => !matches!(failure, OutOfTime | OverShare),
+            other => other.may_be_one_backends() || other.may_pass_soon(),
+        }
     }
 
     /// Whether a proof may turn up within seconds, as a transaction spreads or a block arrives.

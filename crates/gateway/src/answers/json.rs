@@ -142,13 +142,18 @@ impl<'a> Executed<'a> {
         })
     }
 
+    /// The gas that one transaction has used.
+    pub(super) fn gas_used(&self, index: usize) -> Result<u64> {
+        let before = self.receipts[..index].last().map_or(0, ReceiptEnvelope::cumulative_gas_used);
+        Ok(self.receipts[index]
+            .cumulative_gas_used()
+            .checked_sub(before)
+            .ok_or(Unproved::Encoding)?)
+    }
+
     pub(super) fn receipt(&self, index: usize, chain: &Chain) -> Result<Receipt<'a>> {
         let (signed, receipt) = (&self.transactions[index], &self.receipts[index]);
         let (fields, from) = (signed.fields()?, signed.sender()?);
-        let gas_before =
-            self.receipts[..index].last().map_or(0, ReceiptEnvelope::cumulative_gas_used);
-        let gas_used =
-            receipt.cumulative_gas_used().checked_sub(gas_before).ok_or(Unproved::Encoding)?;
         let blob_gas_price =
             fields.is_eip4844().then(|| chain.blob_gas_price(self.link)).transpose()?;
         Ok(Receipt {
@@ -158,7 +163,7 @@ impl<'a> Executed<'a> {
             transaction_index: U64::from(index),
             from,
             to: fields.to(),
-            gas_used: U64::from(gas_used),
+            gas_used: U64::from(self.gas_used(index)?),
             cumulative_gas_used: U64::from(receipt.cumulative_gas_used()),
             contract_address: fields.is_create().then(|| from.create(fields.nonce())),
             logs: self.logs_of(index).collect(),

@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 
 use super::json::{self, Executed};
 use super::links::{HEADERS_AT_ONCE, Link};
-use super::receipts::{BLOCKS_AT_ONCE, Receipts};
+use super::receipts::{Receipts, batches};
 use super::{AnswerError, BlockRef, Chain, Filter, Log, Result, Unproved, parse};
 use crate::SourceError;
 
@@ -99,7 +99,7 @@ impl Chain<'_> {
     /// The list of the logs in `blocks` that `filter` allows, for a search that begins at `first`.
     fn search(&self, blocks: &[Arc<Link>], first: u64, filter: &Filter) -> Result<String> {
         let mut list = String::from("[");
-        for some in blocks.chunks(BLOCKS_AT_ONCE) {
+        for some in batches(blocks) {
             let mut matching = Vec::from_iter(some.iter().zip(self.receipts_of_all(some)?));
             // Only a log's transaction hash needs the body, and a busy chain's blooms allow much that is not there.
             matching.retain(|(_, receipts)| {

@@ -117,10 +117,11 @@ impl Chain<'_> {
         if !self.has_ethereums_headers() {
             return Err(Unproved::Encoding.into());
         }
-        if let Some(number) = self.caches.places.get(&hash)
-            && let Some(mined) = self.look_in(number, hash)?
-        {
-            return Ok(mined);
+        if let Some(place) = self.caches.places.get(&hash) {
+            match self.look_in(place.number, hash)? {
+                Some(mined) => return Ok(mined),
+                None => self.note_orphaned(hash, place.hash),
+            }
         }
         match self.fate_by_nonce(hash, FEW_BLOCKS)? {
             Some(Fate::Unmined) if wants_pool => {}
@@ -163,6 +164,26 @@ impl Chain<'_> {
         let link = self.link_at(number)?;
         let body = self.body(&link)?;
         Ok(body.index_of(hash).map(|index| Fate::Mined(link, body, index)))
+    }
+
+    /// Keeps the signed bytes of a transaction whose proved `block` is not on our chain. No ancestor of that block has it.
+    fn note_orphaned(&self, hash: B256, block: B256) {
+        let read = || {
+            let (link, body) = (self.link(block).ok()?, self.caches.bodies.get(block)?);
+            let signed = &body.transactions[body.index_of(hash)?];
+            let number = link.number.checked_sub(1)?;
+            let absence = Some(Absence { number, hash: link.parent_hash, is_replaced: false });
+            Some(Signed {
+                sender: signed.sender().ok()?,
+                nonce: signed.fields().ok()?.nonce(),
+                absence,
+            })
+        };
+        if self.caches.signed.get(&hash).is_none_or(|it| it.absence.is_none())
+            && let Some(signed) = read()
+        {
+            self.caches.signed.insert(hash, signed);
+        }
     }
 
     /// What our state and at most `most_blocks` bodies show of a transaction whose signed bytes were seen.

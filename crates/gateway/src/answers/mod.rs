@@ -10,6 +10,7 @@ mod blocks;
 mod body;
 mod cache;
 mod error;
+mod fees;
 mod filter;
 mod json;
 mod links;
@@ -24,6 +25,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use alloy_consensus::Header as EthHeader;
+use alloy_eips::eip7840::BlobParams;
 use alloy_primitives::{Address, B256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
@@ -56,8 +58,8 @@ pub trait Known {
     /// An account's nonce after `head`, if that state can be read.
     fn nonce(&self, address: Address, head: &TrustedHeader) -> Option<u64>;
 
-    /// The constant with which the price of blob gas is worked out in this block's fork.
-    fn blob_fraction(&self, header: &EthHeader) -> Option<u64>;
+    /// How blob gas is priced in this block's fork.
+    fn blob_params(&self, header: &EthHeader) -> Option<BlobParams>;
 
     /// The number of the newest header that a running node has heard of.
     fn heard_number(&self) -> Option<u64> {

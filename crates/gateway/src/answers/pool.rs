@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use alloy_consensus::transaction::SignerRecoverable;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
-use alloy_primitives::{Address, B256, Bytes, U64};
+use alloy_primitives::{Address, B256, Bytes, U64, keccak256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
 use serde_json::json;
@@ -59,8 +59,13 @@ impl Answers {
                 None => self.note_signed(hash, sender, nonce),
             }
         }
+        // Only a blob transaction is sent with more bytes than its hash covers.
+        let is_its_hash = |theirs| match sent {
+            Some((hash, ..)) => hash == theirs,
+            None => self.trusts_source || keccak256(bytes) == theirs,
+        };
         let outcome = match source.ask::<B256>(SEND, json!([bytes])) {
-            Ok(theirs) if sent.is_none_or(|(hash, ..)| hash == theirs) => Ok(theirs),
+            Ok(theirs) if is_its_hash(theirs) => Ok(theirs),
             Ok(_) => Err(AnswerError::MaybeSent(SourceError::Malformed(SEND))),
             Err(known @ SourceError::Objects { words: "already known", .. }) => Err(known.into()),
             Err(refusal) if is_not_sent(&refusal) => return Err(refusal.into()),

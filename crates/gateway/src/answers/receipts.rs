@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use alloy_consensus::proofs::calculate_receipt_root;
 use alloy_consensus::{EMPTY_ROOT_HASH, Eip658Value, Receipt, ReceiptEnvelope, TxType};
-use alloy_eips::eip7840::BlobParams;
 use alloy_primitives::{B256, Bytes, Log, U8, U64, U128};
 use serde::Deserialize;
 use serde_json::json;
@@ -17,11 +16,27 @@ use crate::SourceError;
 pub(super) const OF_BLOCK: &str = "eth_getBlockReceipts";
 pub(super) const OF_TRANSACTION: &str = "eth_getTransactionReceipt";
 
-/// How many blocks' receipts are asked for together. Each answer may have megabytes.
-pub(super) const BLOCKS_AT_ONCE: usize = 4;
-
-/// The same for single receipts.
+/// How many receipts, or blocks' receipts, are asked for together.
 const RECEIPTS_AT_ONCE: usize = 16;
+
+/// Blocks that are asked for together have used at most so much gas, which bounds the size of their answers. It is four
+/// of mainnet's at their target.
+const GAS_AT_ONCE: u64 = 120_000_000;
+
+/// The runs of `blocks` whose receipts, and then whose bodies, are asked for together.
+pub(super) fn batches(blocks: &[Arc<Link>]) -> impl Iterator<Item = &[Arc<Link>]> {
+    let gas_of = |block: &Link| block.header().map_or(0, |it| it.gas_used);
+    let (mut count, mut gas) = (0, 0_u64);
+    blocks.chunk_by(move |last, next| {
+        count += 1;
+        gas = gas.saturating_add(gas_of(last));
+        let fits = count < RECEIPTS_AT_ONCE && gas.saturating_add(gas_of(next)) <= GAS_AT_ONCE;
+        if !fits {
+            (count, gas) = (0, 0);
+        }
+        fits
+    })
+}
 
 pub(super) struct Receipts(pub Vec<ReceiptEnvelope>);
 
@@ -64,12 +79,10 @@ impl Given {
 impl Chain<'_> {
     /// The receipts of `block`, on whichever branch it is.
     pub(super) fn receipts(&self, block: &Link) -> Result<Arc<Receipts>> {
-        if let Some(receipts) = self.caches.receipts.get(block.hash) {
+        if let Some(receipts) = self.receipts_at_hand(block) {
             return Ok(receipts);
         }
-        if block.header()?.receipts_root == EMPTY_ROOT_HASH {
-            return Ok(Arc::new(Receipts(Vec::new())));
-        }
+        block.header()?;
         self.source()?;
         self.caches.receipts.get_or(block.hash, || {
             use SourceError::{NoMethod, Refused, TooLarge};
@@ -82,9 +95,16 @@ impl Chain<'_> {
         })
     }
 
-    /// The same for several blocks, which are asked for together.
+    fn receipts_at_hand(&self, block: &Link) -> Option<Arc<Receipts>> {
+        if block.header().ok()?.receipts_root == EMPTY_ROOT_HASH {
+            return Some(Arc::new(Receipts(Vec::new())));
+        }
+        self.caches.receipts.get(block.hash)
+    }
+
+    /// The receipts of several blocks, which are asked for together.
     pub(super) fn receipts_of_all(&self, blocks: &[Arc<Link>]) -> Result<Vec<Arc<Receipts>>> {
-        let mut found = Vec::from_iter(blocks.iter().map(|it| self.caches.receipts.get(it.hash)));
+        let mut found = Vec::from_iter(blocks.iter().map(|it| self.receipts_at_hand(it)));
         let missing = Vec::from_iter((0..blocks.len()).filter(|index| found[*index].is_none()));
         if missing.len() > 1 {
             let calls = missing.iter().map(|index| (OF_BLOCK, json!([blocks[*index].hash])));
@@ -141,17 +161,5 @@ impl Chain<'_> {
             return Err(AnswerError::Contradicts("a block's receipts"));
         }
         Ok(Receipts(receipts))
-    }
-
-    pub(super) fn blob_gas_price(&self, block: &Link) -> Result<u128> {
-        let header = block.header()?;
-        let mut params = BlobParams::cancun();
-        let excess = header.excess_blob_gas.unwrap_or_default();
-        // Without any excess, the price is the least under every fork's constant.
-        if excess > 0 {
-            let fraction = self.known.blob_fraction(header).filter(|it| *it > 0);
-            params.update_fraction = fraction.ok_or(Unproved::BlobPrice(block.number))?.into();
-        }
-        Ok(params.calc_blob_fee(excess))
     }
 }

@@ -1,4 +1,4 @@
-//! What is passed on without a proof: advice about fees, and the word of a source that the operator trusts.
+//! What is passed on without a proof: advice about the price of gas, and the word of a source that the operator trusts.
 //!
 //! One sound machine can still be behind the node, or on another branch. So a call that names no block by its hash
 //! stands between two checks that the source has our head.

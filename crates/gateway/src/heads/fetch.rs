@@ -2,13 +2,14 @@
 
 use alloy_primitives::U64;
 use larkspur_chain::TrustedHeader;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{Answer, BlockRef, Call};
 use crate::{SourceError, hashed_header, vouched_header};
 
 pub(super) const BY_NUMBER: &str = "eth_getBlockByNumber";
-const BY_HASH: &str = "eth_getBlockByHash";
+pub(super) const BY_HASH: &str = "eth_getBlockByHash";
 
 /// A real reorganisation ends in a block that was made after those it replaces.
 pub(super) fn is_newer(header: &TrustedHeader, than: &TrustedHeader) -> bool {
@@ -44,7 +45,8 @@ impl Head {
         let json = answers.pop().unwrap_or(Ok(Value::Null))?;
         let header = vouched_header(&json, chain_id).ok_or(SourceError::Malformed(BY_NUMBER))?;
         let head = Self::new(header, &json);
-        if !head.is_hashed && ours.is_some_and(|it| it.is_hashed && it.fields == head.fields) {
+        let adds_no_field = |ours: &Self| head.fields.iter().all(|it| ours.fields.contains(it));
+        if !head.is_hashed && ours.is_some_and(|it| it.is_hashed && adds_no_field(it)) {
             return Err(SourceError::AlteredHeader(head.header.number));
         }
         Ok(head)
@@ -80,4 +82,27 @@ pub(super) fn headers_in(
         return Err(SourceError::Lacks(block.number));
     }
     Ok([first].into_iter().chain(checked.flatten()).collect())
+}
+
+/// Whether the source has listed any transaction in this block.
+pub(super) fn has_transactions(header: &TrustedHeader) -> bool {
+    let json = header.source_json().and_then(|text| serde_json::from_slice::<Value>(&text).ok());
+    json.is_some_and(|it| it["transactions"].get(0).is_some())
+}
+
+/// The chain for which the transactions in an `answer` for the whole `block` are signed, if it shows that. One answer
+/// has both the hash and the chain id, so no other backend can have given either.
+pub(super) fn chain_id_in(answer: Answer, block: BlockRef) -> Result<Option<u64>, SourceError> {
+    use SourceError::{NoMethod, Refused, TooLarge};
+    let json = match answer {
+        Err(NoMethod(..) | Refused(..) | TooLarge(_)) => return Ok(None),
+        answer => answer?,
+    };
+    if json["hash"] != json!(block.hash) {
+        return Err(SourceError::Lacks(block.number));
+    }
+    let transactions = json["transactions"].as_array().into_iter().flatten();
+    let ids = transactions.filter_map(|it| U64::deserialize(&it["chainId"]).ok());
+    // Some clients write 0 for a transaction that is signed for any chain.
+    Ok(ids.map(|it| it.to()).find(|id| *id > 0))
 }

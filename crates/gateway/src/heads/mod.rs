@@ -3,7 +3,8 @@
 //! A source is trusted for its head alone, and may be many machines of which some are late. So there are three rules:
 //!
 //! 1. Our head is left only for a newer one, by date and then by number. No late or abandoned head ever returns.
-//! 2. A new head counts once parent hashes link it to our blocks, and nothing is read meanwhile.
+//! 2. A new head counts once parent hashes link it to our blocks, and nothing is read meanwhile. One that they do
+//!    not link must be shown to be of our chain.
 //! 3. The highest block that was given as `finalized` is a floor. A head that does not descend from it is refused.
 //!
 //! The [`Follower`] says which calls are due at each source, and takes their answers with the time.
@@ -26,7 +27,7 @@ pub use self::canonical::{BlockRef, Canonical};
 use self::fetch::{Head, is_newer};
 use self::source::{Round, Source};
 pub use self::status::FollowerStatus;
-pub use self::tags::{Tag, tagged_block};
+pub use self::tags::{Tag, link_tag, tagged_block};
 use self::walk::{Own, Progress, Walk};
 use crate::SourceError;
 
@@ -125,7 +126,14 @@ impl Follower {
         Self {
             config,
             head,
-            own: Own { canonical, held, resumes_from, given_from: None, window: config.window },
+            own: Own {
+                canonical,
+                held,
+                resumes_from,
+                given_from: None,
+                window: config.window,
+                genesis: config.genesis,
+            },
             noted_head: None,
             sources: (0..config.sources).map(|_| Source::new(claim.clone())).collect(),
         }
@@ -231,22 +239,22 @@ impl Follower {
         let walk = source.walk.as_mut()?;
         match walk.advance(&self.own, source.run, now) {
             Progress::Linked => {}
-            Progress::LeavesFloor(floor) => {
-                let refused = source.refuse_walk(floor);
+            Progress::Refused(why) => {
+                let refused = source.refuse_walk(why);
                 for other in &mut self.sources {
                     other.claim.take_if(|it| Some(it.hash()) == refused);
                 }
                 return None;
             }
             Progress::Needs(block) => {
-                let may_leave_gap = self.own.canonical.floor().is_none();
+                let may_leave_gap = self.own.may_leave_gap(walk);
                 if !source.gives_up_on(block, may_leave_gap, &self.config, now) {
                     return None;
                 }
             }
         }
         let walk = source.walk.take()?;
-        // Nothing shows that a head with a gap is of our chain, since another backend may have given the chain id.
+        // A gap costs every held root, and the head may only be the source's word.
         if self.own.would_lose_its_chain(&walk) && source.has_just_agreed(&self.config) {
             return None;
         }

@@ -211,7 +211,10 @@ impl Source {
         if !walk.is_child {
             self.stance = Stance::Differs;
         }
-        self.complaint.take_if(|it| !matches!(it, SourceError::LeavesFinalized(..)));
+        // The reason for a refused head stays while the next one is linked.
+        use SourceError::{LeavesFinalized, OtherChain, OtherGenesis};
+        self.complaint
+            .take_if(|it| !matches!(it, LeavesFinalized(..) | OtherChain { .. } | OtherGenesis));
         self.named = Some(walk.head.header.hash());
         self.walk = Some(walk);
         self.walk_began_at = now;
@@ -310,15 +313,15 @@ impl Source {
         }
     }
 
-    /// Ends a walk whose head does not descend from the `floor`, and returns that head's hash.
-    pub(super) fn refuse_walk(&mut self, floor: BlockRef) -> Option<B256> {
+    /// Ends a walk whose head does not descend from the floor or is of another chain, and returns that head's hash.
+    pub(super) fn refuse_walk(&mut self, why: SourceError) -> Option<B256> {
         let walk = self.walk.take()?;
         self.run = Some(walk.run());
         self.claim = None;
         self.is_suspect = true;
         self.stance = Stance::Differs;
         self.checked_stance = Stance::Differs;
-        self.complaint = Some(SourceError::LeavesFinalized(floor.number, floor.hash));
+        self.complaint = Some(why);
         self.due_at = self.due_at.max(self.asked_at + MIN_POLL_INTERVAL);
         Some(walk.head.header.hash())
     }

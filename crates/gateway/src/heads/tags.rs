@@ -64,7 +64,17 @@ fn ask(
     }
     let chain_id = chain.lock().as_mut().chain_id;
     let header = Head::named_in(vec![Ok(json)], chain_id, None)?.header;
-    let mut named = BlockRef::of(&header);
+    link_tag(tag, BlockRef::of(&header), chain, upstream).map(Some)
+}
+
+/// The same as [`tagged_block`], for a block that a source has `named` for this `tag`.
+pub fn link_tag(
+    tag: Tag,
+    mut named: BlockRef,
+    chain: &Mutex<impl AsMut<Canonical>>,
+    upstream: &dyn Upstream,
+) -> Result<BlockRef, SourceError> {
+    let chain_id = chain.lock().as_mut().chain_id;
     let mut fetched = Vec::new();
     let mut rounds = 0;
     loop {
@@ -91,7 +101,7 @@ fn ask(
         let (from, count) = match deepest {
             _ if named.number > head.number => (named, named.number - head.number),
             Some(number) if number < lowest.number => (lowest, lowest.number - number),
-            _ => return settle(tag, chain, floor.unwrap_or(named), earlier).map(Some),
+            _ => return settle(tag, chain, floor.unwrap_or(named), earlier),
         };
         if head.number.saturating_sub(named.number) >= MAX_HASHES as u64
             || named.number.saturating_sub(head.number) > (MAX_ROUNDS * BLOCKS_AT_ONCE) as u64

@@ -2,14 +2,18 @@
 //!
 //! The walk collects the headers that the node can use, which are those within its window and after a block of its own.
 //! If there is a floor, the walk goes on until it meets the floor's height or a known descendant, however far that is.
+//!
+//! Without a floor the head may be of another chain, since another backend may have given the chain id. So the walk then
+//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0.
 
 use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
+use serde_json::json;
 
 use super::canonical::MAX_HASHES;
-use super::fetch::{Head, calls_down_from, headers_in};
+use super::fetch::{BY_HASH, Head, calls_down_from, chain_id_in, has_transactions, headers_in};
 use super::{Answer, BlockRef, Call, Canonical};
 use crate::SourceError;
 
@@ -22,11 +26,25 @@ pub(super) struct Own {
     /// The number from which the node has been given the canonical chain, once it has been given any.
     pub given_from: Option<u64>,
     pub window: u64,
+    pub genesis: Option<B256>,
 }
 
 impl Own {
     fn was_given(&self, block: BlockRef) -> bool {
         self.given_from.is_some_and(|first| first <= block.number) && self.canonical.has(block)
+    }
+
+    fn has(&self, block: BlockRef) -> bool {
+        self.canonical.has(block) || self.held.iter().any(|it| BlockRef::of(it) == block)
+    }
+
+    /// Whether a head may be taken that nothing has shown to be of our chain. A node without a state takes its source's
+    /// word, and so does one whose chain's headers cannot be hashed.
+    pub(super) fn may_leave_gap(&self, walk: &Walk) -> bool {
+        self.canonical.floor().is_none()
+            && (walk.origin == Origin::Chain(walk.head.header.network)
+                || self.held.is_empty()
+                || !walk.head.is_hashed)
     }
 
     /// Whether the parent of `child` may lead to a block that the node has, and can still use under this `head`.
@@ -75,8 +93,21 @@ pub(super) struct Run {
 
 pub(super) enum Progress {
     Linked,
-    LeavesFloor(BlockRef),
+    /// The head is not to be followed, for this reason.
+    Refused(SourceError),
     Needs(BlockRef),
+}
+
+/// What a walk has found out about the chain of its head.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// It has passed no block with transactions.
+    Unknown,
+    /// The transactions of this block may show it.
+    Witness(BlockRef),
+    /// They did not, so only parent hashes can.
+    Unsigned,
+    Chain(u64),
 }
 
 pub(super) struct Walk {
@@ -89,12 +120,13 @@ pub(super) struct Walk {
     pub moved_at: Duration,
     /// The headers for the node, newest first.
     branch: Vec<TrustedHeader>,
-    /// Whether the node can use the next header too. If not, only the floor keeps the walk going.
+    /// Whether the node can use the next header too. If not, only the floor or the origin keeps the walk going.
     pub is_collecting: bool,
     /// Those of consecutive blocks, the head's first.
     hashes: Vec<B256>,
     fetched: Vec<TrustedHeader>,
     is_above_floor: bool,
+    origin: Origin,
     /// An ancestor that an earlier walk has reached.
     shortcut: Option<BlockRef>,
     revision: u64,
@@ -111,6 +143,7 @@ impl Walk {
             hashes: vec![head.header.hash()],
             fetched: vec![head.header.clone()],
             is_above_floor: false,
+            origin: Origin::Unknown,
             shortcut: None,
             revision: own.canonical.revision,
             head,
@@ -125,6 +158,9 @@ impl Walk {
     /// The calls for at most `width` blocks. Below the number of `our` head the walk may end at any block, so there it
     /// asks for no more than it has passed.
     pub(super) fn calls(&self, width: usize, ours: Option<u64>) -> Vec<Call> {
+        if let Some(witness) = self.wanted_witness() {
+            return vec![(BY_HASH, json!([witness.hash, true]))];
+        }
         let ours = ours.unwrap_or(0);
         let likely = match self.lowest.number.checked_sub(ours) {
             Some(skipped) if skipped > 0 => skipped,
@@ -133,7 +169,20 @@ impl Walk {
         calls_down_from(self.lowest, likely.min(width as u64))
     }
 
-    pub(super) fn on_blocks(&mut self, answers: Vec<Answer>) -> Result<(), SourceError> {
+    fn wanted_witness(&self) -> Option<BlockRef> {
+        match self.origin {
+            Origin::Witness(block) if !self.is_collecting => Some(block),
+            _ => None,
+        }
+    }
+
+    pub(super) fn on_blocks(&mut self, mut answers: Vec<Answer>) -> Result<(), SourceError> {
+        if let Some(witness) = self.wanted_witness()
+            && let Some(answer) = answers.pop()
+        {
+            self.origin = chain_id_in(answer, witness)?.map_or(Origin::Unsigned, Origin::Chain);
+            return Ok(());
+        }
         let chain_id = self.head.header.network;
         self.fetched = headers_in(answers, self.lowest, self.head.is_hashed, chain_id)?;
         Ok(())
@@ -150,7 +199,17 @@ impl Walk {
             let is_child = own.canonical.head() == BlockRef::parent_of(&self.head.header);
             *self = Self { fetched, ..Self::new(self.head.clone(), is_child, own, now) };
         }
+        let ours = self.head.header.network;
         loop {
+            match self.origin {
+                Origin::Chain(theirs) if theirs != ours => {
+                    return Progress::Refused(SourceError::OtherChain { theirs, ours });
+                }
+                _ if own.canonical.floor().is_some() || own.has(self.lowest) => {
+                    self.origin = Origin::Chain(ours)
+                }
+                _ => {}
+            }
             let floor = own.canonical.floor().filter(|_| !self.is_above_floor);
             if let Some(floor) = floor {
                 if let Some(run) = earlier.filter(|it| it.upper == self.lowest) {
@@ -158,7 +217,10 @@ impl Walk {
                 }
                 let deepest = self.run().lower;
                 if deepest.number <= floor.number && deepest != floor {
-                    return Progress::LeavesFloor(floor);
+                    return Progress::Refused(SourceError::LeavesFinalized(
+                        floor.number,
+                        floor.hash,
+                    ));
                 }
                 self.is_above_floor =
                     deepest == floor || own.canonical.descends_from_floor(self.lowest);
@@ -166,7 +228,10 @@ impl Walk {
             self.is_collecting &=
                 self.branch.last().is_none_or(|child| own.needs_parent(child, &self.head.header));
             if !self.is_collecting {
-                if floor.is_none() || self.is_above_floor {
+                if self.wanted_witness().is_some() {
+                    return Progress::Needs(self.lowest);
+                }
+                if self.is_above_floor || own.may_leave_gap(self) {
                     return Progress::Linked;
                 }
                 if let Some(shortcut) = self.shortcut.take().filter(|it| *it < self.lowest) {
@@ -181,7 +246,19 @@ impl Walk {
             if self.is_collecting {
                 self.branch.push(header.clone());
             }
-            let Some(parent) = BlockRef::parent_of(header) else { return Progress::Linked };
+            if self.origin == Origin::Unknown && self.head.is_hashed && has_transactions(header) {
+                self.origin = Origin::Witness(self.lowest);
+            }
+            let Some(parent) = BlockRef::parent_of(header) else {
+                self.is_collecting = false;
+                if self.wanted_witness().is_some() {
+                    return Progress::Needs(self.lowest);
+                }
+                return match own.genesis.is_some_and(|it| it != header.hash()) {
+                    true => Progress::Refused(SourceError::OtherGenesis),
+                    false => Progress::Linked,
+                };
+            };
             let depth = self.head.header.number - parent.number;
             if depth == self.hashes.len() as u64 && self.hashes.len() < MAX_HASHES {
                 self.hashes.push(parent.hash);

@@ -1,13 +1,15 @@
 //! What has no proof, what the operator's trust changes, and what proofs cost in calls.
 
+use std::cell::RefCell;
+
 use alloy_consensus::Header;
 use alloy_primitives::{Address, B256};
-use larkspur_gateway::Upstream;
 use larkspur_gateway::answers::{AnswerError, Answers, BlockRef, Filter, Unproved};
+use larkspur_gateway::{Call, SourceError, Upstream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::model::{Model, sign};
+use crate::model::{Block, Model, sign};
 use crate::{CHAIN_ID, Node, Scripted, Source, chain_of};
 
 fn assert_is_unproved(answer: Result<Value, AnswerError>, why: Unproved) {
@@ -137,6 +139,50 @@ fn a_chain_with_headers_types_or_blob_prices_of_its_own_is_passed_on_only_from_a
             }
         });
     }
+}
+
+#[test]
+fn a_chain_that_sets_fees_in_its_own_way_has_a_history_only_from_a_trusted_source() {
+    let chain = chain_of(CHAIN_ID, 2);
+    let source = Source::of(&chain);
+    for (name, index) in [("baseFeePerGas", 1), ("baseFeePerBlobGas", 0)] {
+        let other = Scripted(|method, params| {
+            let mut result = source.call(method, params)?;
+            if method == "eth_feeHistory" {
+                result[name][index] = json!("0x99");
+            }
+            Ok(result)
+        });
+        let ask = |node: Node| node.ask(&other, |it| it.fee_history(&[chain.head().hash], &[]));
+        assert_is_unproved(ask(Node::at(&chain)), Unproved::OtherFees);
+        assert_eq!(ask(Node::at(&chain).trusting()).unwrap()[name][index], "0x99");
+    }
+}
+
+#[test]
+fn a_search_asks_for_the_receipts_of_small_blocks_together_and_then_for_their_bodies() {
+    struct Rounds(Source, RefCell<Vec<usize>>);
+    impl Upstream for Rounds {
+        fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+            self.0.call(method, params)
+        }
+
+        fn call_all(&self, calls: Vec<Call>) -> Vec<Result<Value, SourceError>> {
+            self.1.borrow_mut().push(calls.len());
+            self.0.call_all(calls)
+        }
+    }
+    let mut chain = Model::new(CHAIN_ID, Header::default());
+    for block in 0..5 {
+        chain.mine(&[sign(CHAIN_ID, 1, 5 * block, 0)]);
+    }
+    let node = Node {
+        held: chain.blocks.iter().rev().map(Block::with_hashes).collect(),
+        ..Node::at(&chain)
+    };
+    let source = Rounds(Source::of(&chain), RefCell::default());
+    node.ask(&source, |it| it.logs_in_range(1..=5, &Filter::default())).unwrap();
+    assert_eq!(source.1.take(), [5, 5]);
 }
 
 #[test]

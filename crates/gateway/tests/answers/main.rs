@@ -10,7 +10,7 @@ mod transactions;
 use std::cell::RefCell;
 
 use alloy_consensus::Header;
-use alloy_eips::eip4844::BLOB_GASPRICE_UPDATE_FRACTION;
+use alloy_eips::eip7840::BlobParams;
 use alloy_primitives::{Address, B256};
 use larkspur_chain::TrustedHeader;
 use larkspur_gateway::answers::{AnswerError, Answers, Chain, Known};
@@ -110,8 +110,8 @@ impl Known for Node {
         Some(self.chain.nonce(address, head.number as usize))
     }
 
-    fn blob_fraction(&self, _: &Header) -> Option<u64> {
-        Some(BLOB_GASPRICE_UPDATE_FRACTION as u64)
+    fn blob_params(&self, _: &Header) -> Option<BlobParams> {
+        Some(BlobParams::cancun())
     }
 }
 

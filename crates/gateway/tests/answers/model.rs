@@ -185,7 +185,8 @@ impl Model {
             withdrawals_root: Some(calculate_withdrawals_root(&withdrawals)),
             logs_bloom: receipts.iter().fold(Bloom::ZERO, |bloom, it| bloom | *it.logs_bloom()),
             base_fee_per_gas: Some(BASE_FEE),
-            blob_gas_used: Some(0),
+            gas_used: receipts.last().map_or(0, ReceiptEnvelope::cumulative_gas_used),
+            blob_gas_used: Some(transactions.iter().filter_map(|it| it.blob_gas_used()).sum()),
             excess_blob_gas: Some(self.template.excess_blob_gas.unwrap_or(0)),
             parent_beacon_block_root: Some(B256::repeat_byte(3)),
             gas_limit: 30_000_000,
@@ -259,6 +260,7 @@ impl Model {
                 json!(self.pool.last()?.tx_hash())
             }
             "eth_getLogs" => self.logs(first),
+            "eth_feeHistory" => self.fees(params),
             _ => return None,
         })
     }
@@ -270,6 +272,40 @@ impl Model {
         let by_hash =
             || self.blocks.iter().chain(&self.abandoned).find(|it| it.json["hash"] == *name);
         self.blocks.iter().find(|it| it.json["number"] == *name).or_else(by_hash)
+    }
+
+    /// A base fee of 7 cannot fall, and no block here is half full.
+    fn fees(&self, params: &Value) -> Value {
+        let number = |json: &Value| U64::deserialize(json).unwrap().to::<u64>();
+        let (count, end) = (number(&params[0]) as usize, number(&params[1]) as usize + 1);
+        let Some(blocks) = self.blocks.get(end - count..end) else { return Value::Null };
+        let field = |name| blocks.iter().map(move |it| number(&it.json[name]));
+        let mut excesses = Vec::from_iter(field("excessBlobGas"));
+        let used = field("blobGasUsed").next_back().unwrap();
+        excesses.push(eip4844::calc_excess_blob_gas(excesses[count - 1], used));
+        let tips = |block: &Block| {
+            // The tip of each unit of gas, lowest first.
+            let mut tips = Vec::new();
+            for receipt in &block.receipts {
+                let tip = number(&receipt["effectiveGasPrice"]) - BASE_FEE;
+                tips.push(vec![tip; number(&receipt["gasUsed"]) as usize]);
+            }
+            tips.sort();
+            let tips = tips.concat();
+            let at = |percentile: &Value| {
+                let units = (tips.len() as f64 * percentile.as_f64().unwrap() / 100.0) as usize;
+                u128::from(tips.get(units.saturating_sub(1)).copied().unwrap_or(0))
+            };
+            Vec::from_iter(params[2].as_array().unwrap().iter().map(at))
+        };
+        json!(rpc::FeeHistory {
+            oldest_block: (end - count) as u64,
+            base_fee_per_gas: vec![BASE_FEE.into(); count + 1],
+            gas_used_ratio: field("gasUsed").map(|it| it as f64 / 30e6).collect(),
+            base_fee_per_blob_gas: excesses.into_iter().map(eip4844::calc_blob_gasprice).collect(),
+            blob_gas_used_ratio: field("blobGasUsed").map(|it| it as f64 / 786_432.0).collect(),
+            reward: (params[2] != json!([])).then(|| blocks.iter().map(tips).collect()),
+        })
     }
 
     fn logs(&self, query: &Value) -> Value {

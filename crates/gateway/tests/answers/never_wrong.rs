@@ -191,6 +191,33 @@ fn a_sound_source_gives_each_answer_at_the_first_call() {
 }
 
 #[test]
+fn the_history_of_fees_is_the_true_chains_or_an_error_and_a_sound_source_gives_it() {
+    let world = World::new();
+    let mut truth = world.truth.model.borrow().clone();
+    let mut answers = 0;
+    for seed in 0..SEEDS {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let count = random.random_range(1..8);
+        let hashes =
+            Vec::from_iter(truth.blocks[truth.blocks.len() - count..].iter().map(|it| it.hash));
+        let percentiles = *[&[][..], &[0.0, 20.0, 33.4, 66.0, 100.0]].choose(random).unwrap();
+        let params = json!([U64::from(count), U64::from(HEAD), percentiles]);
+        let right = truth.result("eth_feeHistory", &params).unwrap();
+        let call = |chain: &Chain| chain.fee_history(&hashes, percentiles);
+        assert_eq!(Node::at(&truth).ask(&world.truth, call).unwrap(), right, "seed {seed}");
+
+        let node = some_node(&truth, random);
+        let backends = world.bad_backends().choose_multiple(random, 3).copied().collect();
+        let balancer = Balancer { backends, random: RefCell::new(random.clone()) };
+        if let Ok(answer) = node.ask(&balancer, call) {
+            assert_eq!(answer, right, "seed {seed}");
+            answers += 1;
+        }
+    }
+    assert!((SEEDS / 10..SEEDS).contains(&answers), "{answers} answers");
+}
+
+#[test]
 fn a_trusted_source_is_still_held_to_the_roots() {
     let truth = chain_of(CHAIN_ID, 3);
     let source = Source::of(&truth);

@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Encodable2718;
-use alloy_primitives::B256;
-use larkspur_gateway::answers::{AnswerError, Unproved};
+use alloy_primitives::{B256, Bytes, keccak256};
+use larkspur_gateway::answers::{AnswerError, BlockRef, Unproved};
 use larkspur_gateway::{SourceError, Upstream};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -129,6 +129,33 @@ fn a_replaced_transaction_stays_null_until_a_reorg_mines_it() {
         receipt(&node, &without_index(&source), &first).unwrap(),
         true_receipt(&mut chain, &first)
     );
+}
+
+#[test]
+fn a_transaction_of_a_proved_block_that_the_chain_has_left_is_null_also_if_it_is_replaced() {
+    let [orphaned, replacement] = [0, 1].map(|value| sign(CHAIN_ID, KEY, 0, value));
+    for instead in [vec![], vec![replacement]] {
+        let mut chain = chain_of(CHAIN_ID, 3);
+        chain.mine(std::slice::from_ref(&orphaned));
+        let mut node = Node::at(&chain);
+        node.ask(&Source::of(&chain), |it| it.block_receipts(BlockRef::Number(4))).unwrap();
+        chain.rewind(3);
+        chain.mine(&instead);
+        node.move_to(&chain);
+        assert_eq!(receipt(&node, &Source::of(&chain), &orphaned).unwrap(), Value::Null);
+    }
+}
+
+#[test]
+fn the_hash_of_a_transaction_of_an_unknown_type_is_that_of_its_bytes() {
+    let (node, bytes) = (Node::at(&chain_of(CHAIN_ID, 1)), Bytes::from([0x7b, 0xc0]));
+    for hash in [keccak256(&bytes), B256::ZERO] {
+        let source = Scripted(|method, _| {
+            Ok(if method == "eth_chainId" { json!("0x7") } else { json!(hash) })
+        });
+        let sent = node.answers.send(&bytes, None, &node, &source);
+        assert_eq!(sent.ok(), (!hash.is_zero()).then_some(hash));
+    }
 }
 
 /// Transactions are sent, mined, replaced and taken back at random, while a client polls through bad backends.

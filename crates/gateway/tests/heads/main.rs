@@ -54,11 +54,14 @@ struct Record {
     finalized: Option<BlockRef>,
     safe: Option<BlockRef>,
     refused_heads: u32,
+    foreign_heads: u32,
     seconds_with_good_source: u32,
     seconds_behind_it: u32,
 }
 
 struct Run {
+    /// Whether clients ask for tags. If not, there is never a floor.
+    has_tags: bool,
     rng: ChaCha8Rng,
     world: World,
     sources: Vec<Source>,
@@ -77,14 +80,16 @@ struct Run {
 }
 
 impl Run {
-    fn play(seed: u64) -> Record {
+    fn play(seed: u64, has_tags: bool) -> Record {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let source = |_| Source { backends: vec![Backend::Good], round: None, good_since: Some(0) };
         let sources: Vec<_> = (0..rng.random_range(1..=3)).map(source).collect();
+        let world = World::new();
         let mut run = Self {
-            follower: Self::start(sources.len(), FollowerNotes::default(), Vec::new()),
+            has_tags,
+            follower: Self::start(&world, sources.len(), FollowerNotes::default(), Vec::new()),
             rng,
-            world: World::new(),
+            world,
             sources,
             now: Duration::ZERO,
             saved: FollowerNotes::default(),
@@ -110,11 +115,16 @@ impl Run {
         run.record
     }
 
-    fn start(sources: usize, notes: FollowerNotes, held: Vec<TrustedHeader>) -> Mutex<Follower> {
+    fn start(
+        world: &World,
+        sources: usize,
+        notes: FollowerNotes,
+        held: Vec<TrustedHeader>,
+    ) -> Mutex<Follower> {
         let root_interval = STEP * STEPS_A_SECOND;
         let config = FollowerConfig {
             chain_id: CHAIN_ID,
-            genesis: None,
+            genesis: Some(world.history[0].head.hash),
             root_interval,
             window: WINDOW,
             sources,
@@ -127,7 +137,8 @@ impl Run {
         for _ in 0..*[0, 0, 3, 100].choose(&mut self.rng).unwrap() {
             self.world.tick(&mut self.rng);
         }
-        self.follower = Self::start(self.sources.len(), self.saved.clone(), self.held.clone());
+        self.follower =
+            Self::start(&self.world, self.sources.len(), self.saved.clone(), self.held.clone());
         self.sources.iter_mut().for_each(|source| source.round = None);
         self.given.clear();
         self.head = None;
@@ -135,8 +146,8 @@ impl Run {
         self.caught_up_at = second;
     }
 
-    /// A source is trusted for its head. So only a floor can tell a rebel's head, or a foreign one whose chain id
-    /// another backend gave, and those backends come once there is a floor.
+    /// A source is trusted for its head. So only a floor can tell a rebel's head, and only a node that has a state can
+    /// tell a foreign one whose chain id another backend gave. Those backends come no sooner.
     fn change_backends(&mut self, second: u32) {
         let floor = self.record.finalized.filter(|floor| floor.number > 0);
         if let Some(floor) = floor
@@ -156,6 +167,8 @@ impl Run {
                 vec![Backend::Good, late, Backend::Lying, Backend::Limited, Backend::Down];
             if floor.is_some() {
                 kinds.extend([Backend::Rebel, Backend::Foreign]);
+            } else if !self.has_tags && !self.held.is_empty() {
+                kinds.extend([Backend::Foreign; 2]);
             }
             let count = self.rng.random_range(0..=3);
             source.backends = (0..count).map(|_| *kinds.choose(&mut self.rng).unwrap()).collect();
@@ -184,6 +197,8 @@ impl Run {
         let status = self.follower.get_mut().status(self.now);
         let leaves_floor = |it: &_| matches!(it, Some(SourceError::LeavesFinalized(..)));
         self.record.refused_heads += u32::from(status.troubles.iter().any(leaves_floor));
+        let is_foreign = |it: &_| matches!(it, Some(SourceError::OtherGenesis));
+        self.record.foreign_heads += u32::from(status.troubles.iter().any(is_foreign));
         if let Some(head) = self.head.as_ref().map(block_of)
             && status.limit == Some(u64::MAX)
         {
@@ -191,6 +206,7 @@ impl Run {
                 self.caught_up_at = second;
             }
             if let Ok(place) = status.in_use
+                && self.has_tags
                 && self.rng.random_ratio(1, 400)
             {
                 self.ask_tag(place, head);
@@ -227,6 +243,8 @@ impl Run {
             );
         }
         assert!(branch.is_sorted_by(|it, next| it.hash() == next.parent), "a branch with a gap");
+        let genesis = self.world.history[0].head;
+        assert!(self.world.descends(block_of(head), genesis), "a head of another chain");
         let is_first = self.head.is_none();
         assert!(
             age(head) > self.least_age || (is_first && age(head) == self.least_age),
@@ -283,12 +301,13 @@ fn balancer<'a>(
     Balancer { world, backends, rng: RefCell::new(rng), has_paused: Cell::new(false) }
 }
 
-#[test]
-fn finalized_never_goes_back_no_late_head_returns_and_one_good_source_is_enough() {
+/// Plays each seed, and returns the sum of this `count`.
+fn play_all(has_tags: bool, count: fn(&Record) -> u32) -> u32 {
     let seeds = std::env::var("HEADS_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let play = |seed| {
-        std::panic::catch_unwind(|| Run::play(seed)).unwrap_or_else(|_| panic!("seed {seed} fails"))
+        std::panic::catch_unwind(|| Run::play(seed, has_tags))
+            .unwrap_or_else(|_| panic!("seed {seed} fails"))
     };
     let records: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).map(play).collect();
     let sum = |count: fn(&Record) -> u32| records.iter().map(count).sum::<u32>();
@@ -298,10 +317,20 @@ fn finalized_never_goes_back_no_late_head_returns_and_one_good_source_is_enough(
         sum(|it| it.heads.len() as u32)
     );
     assert!(behind * 50 < good, "it is behind a good source for {behind} of {good} s");
-    assert!(sum(|it| it.refused_heads) > 0, "no run met the floor");
+    sum(count)
+}
+
+#[test]
+fn finalized_never_goes_back_no_late_head_returns_and_one_good_source_is_enough() {
+    assert!(play_all(true, |it| it.refused_heads) > 0, "no run met the floor");
+}
+
+#[test]
+fn without_a_floor_no_head_of_another_chain_is_followed_and_one_good_source_is_enough() {
+    assert!(play_all(false, |it| it.foreign_heads) > 0, "no walk reached another block 0");
 }
 
 #[test]
 fn a_seed_gives_the_same_run_twice() {
-    assert_eq!(Run::play(1), Run::play(1));
+    assert_eq!(Run::play(1, true), Run::play(1, true));
 }

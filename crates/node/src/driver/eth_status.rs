@@ -1,5 +1,6 @@
 //! The Status that the eth handshake sends, from the network file and, for what that leaves out, the root source.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -28,26 +29,27 @@ pub(super) fn of(chain: &EthChain, network_id: u64) -> eth::Status {
     eth::Status { network, genesis, fork_hash, fork_next, earliest, latest, latest_hash }
 }
 
-/// Asks the source in use for the Status after each message on the channel that is returned, and lets `net`
+/// Asks the source in use for the Status after each head's time on the channel that is returned, and lets `net`
 /// dial once it has asked. This has a thread of its own, so that its calls delay no head.
 pub(super) fn keep_current(
     sources: RootSources,
     forks: Forks,
     network: &Network,
     net: Net,
-) -> io::Result<Sender<()>> {
+) -> io::Result<Sender<u64>> {
     let (sender, new_heads) = bounded(1);
-    let (from_file, chain_id) = (network.eth, network.id);
-    let fixed = Description::of(network);
-    let mut told = Told { sources, forks, from_file, chain_id, description: fixed.clone(), fixed };
+    let (network, chain_id) = (network.clone(), network.id);
+    let fixed = Description::of(&network);
+    let mut told = Told { sources, forks, chain_id, description: fixed.clone(), fixed };
     let run = move || {
         let mut failures = 0;
-        while new_heads.recv().is_ok() {
+        while let Ok(time) = new_heads.recv() {
             let mut is_due = true;
             let is_doubted = net.peers().is_empty();
             loop {
                 let asked = told.ask(&mut is_due, is_doubted);
-                if let Some(chain) = told.chain() {
+                told.forks.was_asked.store(true, SeqCst);
+                if let Some(chain) = told.description.chain_at(&network, time) {
                     net.set_eth(of(&chain, chain_id));
                 }
                 let is_unanswered =
@@ -70,7 +72,6 @@ pub(super) fn keep_current(
 struct Told {
     sources: RootSources,
     forks: Forks,
-    from_file: Option<EthChain>,
     chain_id: u64,
     /// What no source can change.
     fixed: Description,
@@ -104,11 +105,5 @@ impl Told {
         *self.forks.description.lock() = Some(next.clone());
         *known = next;
         completed
-    }
-
-    /// The file's fork id is out of date after the next fork, so the source's goes first.
-    fn chain(&self) -> Option<EthChain> {
-        let network_id = self.description.network_id;
-        self.description.chain().or(self.from_file.map(|it| EthChain { network_id, ..it }))
     }
 }

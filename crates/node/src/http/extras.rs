@@ -13,11 +13,14 @@ pub struct Extras {
     pub fees: Option<SavedFees>,
 }
 
-/// The root source's `eth_feeHistory` of one block.
+/// A node's `eth_feeHistory` of one block.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct SavedFees {
     /// The hash of that block.
     pub block: B256,
+    /// Whether the node had proved it, or trusted its source. Releases up to 0.3.0 saved any source's word.
+    #[serde(default)]
+    pub is_checked: bool,
     /// The answer, without its tips.
     pub history: Map<String, Value>,
     /// The tip at each whole percentile, from 0 to 100.

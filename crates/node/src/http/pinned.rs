@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Fork, Header};
+use larkspur_evm::{BlobParams, Fork, Header};
 use larkspur_gateway::answers::Known;
-use larkspur_gateway::{BlockRef, Canonical, Tag, Upstream};
-use larkspur_store::{Reader, View};
+use larkspur_gateway::{BlockRef, Canonical, SourceError, Tag, Upstream};
+use larkspur_store::{Reader, Tagged, View};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -125,8 +125,8 @@ impl Known for KnownToBackup {
         Some(self.state.account(&keccak256(address)).ok()?.map_or(0, |it| it.nonce))
     }
 
-    fn blob_fraction(&self, header: &Header) -> Option<u64> {
-        self.forks.blob_fraction(self.header.network, header)
+    fn blob_params(&self, header: &Header) -> Option<BlobParams> {
+        self.forks.blob_params(self.header.network, header)
     }
 
     fn whole_block(&self, hash: B256) -> Option<String> {
@@ -164,12 +164,36 @@ impl StateSource for Pinned {
         &self.gateway
     }
 
+    /// Neither tag is below what the node had given when the backup was made. Such a block may be of another branch
+    /// than the backup's, and so is linked like a source's answer.
     fn tagged_block(
         &self,
         tag: Tag,
-        upstream: &dyn Upstream,
+        upstream: Option<&dyn Upstream>,
     ) -> Result<Option<BlockRef>, TagError> {
-        Ok(larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?)
+        let notes = self.reader.source_notes();
+        let saved = [
+            (Tag::Finalized, notes.finalized),
+            (Tag::Safe, notes.safe.filter(|_| tag == Tag::Safe)),
+        ];
+        let saved = saved.into_iter().filter_map(|(tag, it)| {
+            it.map(|Tagged { number, hash }| (tag, BlockRef { number, hash }))
+        });
+        let own = BlockRef { number: self.header.number, hash: self.header.hash() };
+        if saved.clone().any(|(_, it)| it == own) {
+            return Ok(Some(own));
+        }
+        let Some(upstream) = upstream else { return Ok(None) };
+        let mut highest = larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?;
+        for (tag, block) in saved {
+            if highest.is_none_or(|it| it.number < block.number.min(own.number)) {
+                match larkspur_gateway::link_tag(tag, block, &self.canonical, upstream) {
+                    Err(SourceError::OtherBranch(_)) if tag == Tag::Safe => {}
+                    linked => highest = highest.max(Some(linked?)),
+                }
+            }
+        }
+        Ok(highest)
     }
 
     fn forks(&self) -> Forks {

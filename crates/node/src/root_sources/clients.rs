@@ -32,6 +32,8 @@ pub(crate) struct ClientCalls<'a> {
     /// There is none for what is fetched once for everyone, such as each block's logs for all subscribers.
     pub client: Option<Host>,
     pub deadline: Instant,
+    /// The place of the source to ask, unless that is the one in use.
+    pub standby: Option<usize>,
 }
 
 impl ClientCalls<'_> {
@@ -40,8 +42,9 @@ impl ClientCalls<'_> {
         if Instant::now() >= self.deadline {
             return Err(SourceError::OutOfTime);
         }
+        let source = self.standby.map_or_else(|| sources.in_use(), |place| sources.at(place));
         // During a pause the call fails without reaching the source, and so is not counted.
-        while let Some(client) = self.client.filter(|_| sources.pause_left().is_zero()) {
+        while let Some(client) = self.client.filter(|_| source.pause_left().is_zero()) {
             let taken = shares.lock().take(client, start.elapsed());
             match taken {
                 Ok(()) => break,
@@ -49,9 +52,9 @@ impl ClientCalls<'_> {
                 Err(_) => return Err(SourceError::OverShare),
             }
         }
-        let result = sources.call_for_client(method, params);
+        let result = sources.call_for_client(self.standby, method, params);
         if result.is_err() {
-            shares.lock().note_pause(start.elapsed(), sources.in_use().client.pause_left());
+            shares.lock().note_pause(start.elapsed(), source.client.pause_left());
         }
         result
     }

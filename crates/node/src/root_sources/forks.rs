@@ -1,9 +1,10 @@
 //! The chain's forks, as a node's threads share them.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use larkspur_chain::EthFork;
-use larkspur_evm::Header;
+use larkspur_evm::{BlobParams, Header};
 use larkspur_gateway::{Description, ForkList};
 use parking_lot::Mutex;
 
@@ -11,20 +12,22 @@ use parking_lot::Mutex;
 #[derive(Clone, Default)]
 pub struct Forks {
     pub(crate) list: Arc<Mutex<ForkList>>,
+    /// Whether a question for the source's forks has ended, with or without an answer.
+    pub(crate) was_asked: Arc<AtomicBool>,
     /// What the node tells its Ethereum peers, and the nodes whose source it is.
     pub(crate) description: Arc<Mutex<Option<Description>>>,
 }
 
 impl Forks {
     pub(crate) fn new(listed: Vec<EthFork>) -> Self {
-        Self { list: Arc::new(Mutex::new(ForkList::new(listed))), description: Arc::default() }
+        Self { list: Arc::new(Mutex::new(ForkList::new(listed))), ..Self::default() }
     }
 
-    /// The constant with which the price of blob gas is worked out at `header`, if its fork is known.
-    pub(crate) fn blob_fraction(&self, chain_id: u64, header: &Header) -> Option<u64> {
+    /// How blob gas is priced at `header`, if its fork is known.
+    pub(crate) fn blob_params(&self, chain_id: u64, header: &Header) -> Option<BlobParams> {
         let rules =
             self.list.lock().rules(chain_id, (header, header.hash_slow()), header.timestamp, None);
-        Some(rules.ok()?.blob_fraction)
+        Some(rules.ok()?.blob_params())
     }
 
     /// Adds what the node that this one replaces was told. A source describes no fork that has ended.

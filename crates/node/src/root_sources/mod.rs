@@ -32,7 +32,7 @@ const CALLS_AT_ONCE: usize = 16;
 /// How long clients are told to wait while the node itself needs the source's quota.
 const FOLLOWERS_TURN: Duration = Duration::from_millis(100);
 
-/// A node's root sources. Clients' calls go to the source that the node follows.
+/// A node's root sources. Clients' calls go first to the source that the node follows.
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct RootSources {
@@ -70,19 +70,20 @@ impl RootSources {
         self.at(self.place_in_use().unwrap_or(0))
     }
 
-    /// For how much longer a client's call would fail without reaching the source.
-    pub(crate) fn pause_left(&self) -> Duration {
-        let source = self.in_use();
-        let least = if source.is_reserved.load(SeqCst) { FOLLOWERS_TURN } else { Duration::ZERO };
-        source.client.pause_left().max(least)
+    /// The places of the sources that are not in use, in order of preference.
+    pub(crate) fn standbys(&self) -> impl Iterator<Item = usize> {
+        let in_use = self.place_in_use();
+        (0..self.count()).filter(move |place| in_use.is_some_and(|it| it != *place))
     }
 
+    /// Asks a `standby`, or else the source in use.
     fn call_for_client(
         &self,
+        standby: Option<usize>,
         method: &'static str,
         params: Value,
     ) -> Result<Box<RawValue>, SourceError> {
-        let source = self.at(self.in_use.lock().clone()?);
+        let source = self.at(standby.map_or_else(|| self.in_use.lock().clone(), Ok)?);
         if source.is_reserved.load(SeqCst) {
             return Err(SourceError::Paused);
         }
@@ -109,6 +110,12 @@ pub(crate) struct RootSource {
 }
 
 impl RootSource {
+    /// For how much longer a client's call would fail without reaching it.
+    pub(crate) fn pause_left(&self) -> Duration {
+        let least = if self.is_reserved.load(SeqCst) { FOLLOWERS_TURN } else { Duration::ZERO };
+        self.client.pause_left().max(least)
+    }
+
     /// Keeps clients from it once it has asked for a pause, and for as long after that as the node links its head.
     pub(crate) fn reserve(&self, is_paused: bool, is_linking: bool) {
         self.is_reserved.store(is_paused || (is_linking && self.is_reserved.load(SeqCst)), SeqCst);

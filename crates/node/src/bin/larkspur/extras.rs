@@ -74,7 +74,7 @@ fn save_fees(head: &TrustedHeader, from: &DataDir, backup: &DataDir) -> Result<(
         return write(&backup.path().join(FEES), &saved);
     }
     let node = Client::of_folder(from.path())?;
-    let mut fees = SavedFees { block: head.hash(), ..SavedFees::default() };
+    let mut fees = SavedFees { block: head.hash(), is_checked: true, ..SavedFees::default() };
     // One call may name only a hundred percentiles.
     for percentiles in [Vec::from_iter(0..100), vec![100]] {
         let history = node.call("eth_feeHistory", json!(["0x1", head.hash(), percentiles]))?;

@@ -67,8 +67,8 @@ struct Shell {
     shared: Arc<Shared>,
     sources: RootSources,
     net: Net,
-    /// Told of each new head.
-    new_heads: Sender<()>,
+    /// Told the time of each new head, in seconds.
+    new_heads: Sender<u64>,
     wake_saver: Sender<()>,
     /// What was last logged: which source was in use, and whether none could be.
     logged: Mutex<(Option<usize>, bool)>,
@@ -189,7 +189,7 @@ impl Shell {
         state.awaited = (!is_next).then(|| head.hash());
         drop(state);
         self.net.set_follows_by_healing(!head.has_access_list());
-        self.new_heads.try_send(()).ok();
+        self.new_heads.try_send(head.timestamp_ms / 1_000).ok();
         self.shared.tell(Event::Branch(branch));
     }
 

@@ -1,15 +1,15 @@
 //! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
 //!
-//! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
-//! headers give neither tips nor the next base fee, so the source is asked for advice. A pinned state has
-//! what was saved of its own block. Without a source it gives an error for the rest.
+//! A network of Larkspur's own has no transactions, and all its fees are zero. For an Ethereum chain the gateway proves
+//! the history, and the two suggested prices are the root source's advice. A pinned state has the history that was saved
+//! of its own block. Without a source it gives an error for the rest.
 
 use std::iter;
 
 use alloy_primitives::{U64, U256};
 use larkspur_chain::TrustedHeader;
 use larkspur_gateway::SourceError;
-use larkspur_gateway::answers::AnswerError;
+use larkspur_gateway::answers::{AnswerError, Chain};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -23,9 +23,6 @@ use crate::http::listener::AnswerSize;
 /// What go-ethereum allows in one `eth_feeHistory`.
 const MAX_BLOCKS: usize = 1_024;
 const MAX_PERCENTILES: usize = 100;
-
-/// Some clients work out the share of gas used in single precision.
-const RATIO_ROUNDING: f64 = 1e-6;
 
 /// A field that the root source left out or gave as null, as for a chain without EIP-1559, counts as
 /// zero.
@@ -51,36 +48,6 @@ impl Fees {
     fn gas_used_ratio(&self) -> f64 {
         self.gas_used.map_or(0.0, f64::from) / self.gas_limit.map_or(0.0, f64::from).max(1.0)
     }
-}
-
-/// The parts of the source's `eth_feeHistory` that headers show too.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct History {
-    oldest_block: Option<U64>,
-    base_fee_per_gas: Option<Vec<U256>>,
-    gas_used_ratio: Option<Vec<f64>>,
-}
-
-/// The source's `answer`, unless it ends before the last of `blocks`, or differs from them. It may begin later.
-fn judge_history(answer: Value, blocks: &[Fees]) -> Result<String, AnswerError> {
-    let history = History::deserialize(&answer).ok().filter(|_| answer.is_object());
-    let history = history.ok_or(SourceError::Malformed("eth_feeHistory"))?;
-    let base_fees = history.base_fee_per_gas.unwrap_or_default();
-    let ratios = history.gas_used_ratio.unwrap_or_default();
-    let ours = &blocks[blocks.partition_point(|it| Some(it.number) < history.oldest_block)..];
-    let count = ratios.len().max(base_fees.len().saturating_sub(1));
-    let is_same_range = history.oldest_block.is_none_or(|oldest| {
-        ours.first().is_some_and(|first| first.number == oldest) && count == ours.len()
-    });
-    let has_same_fees = iter::zip(ours, base_fees)
-        .all(|(it, fee)| it.base_fee_per_gas.is_none_or(|own| own == fee));
-    let has_same_gas = iter::zip(ours, ratios)
-        .all(|(it, ratio)| (it.gas_used_ratio() - ratio).abs() < RATIO_ROUNDING);
-    if !(is_same_range && has_same_fees && has_same_gas) {
-        return Err(AnswerError::Contradicts("the history of fees"));
-    }
-    Ok(answer.to_string())
 }
 
 pub(super) fn gas_price(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
@@ -127,31 +94,24 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
     let percentiles = params.numbers("the percentiles", MAX_PERCENTILES)?;
 
     let headers = iter::successors(Some(header.clone()), |child| source.parent_of(child));
-    let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
-    let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
-    blocks.reverse();
-    if let Some(newest) = blocks.last()
-        && (newest.base_fee_per_gas.is_some() || !percentiles.is_empty())
-    {
+    let mut headers = Vec::from_iter(headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS)));
+    headers.reverse();
+    let blocks = headers.iter().map(Fees::of).collect::<Result<Vec<_>, _>>()?;
+    let needs_more = |newest: &Fees| newest.base_fee_per_gas.is_some() || !percentiles.is_empty();
+    if header.is_from_root_source() && blocks.last().is_some_and(needs_more) {
         if let Some(saved) = saved_history(source, &header, &percentiles) {
             return Ok(saved.into());
         }
-        if source.gateway().has_source() {
-            let range = json!([U64::from(blocks.len()), newest.number, percentiles]);
-            return source.gateway().answer(
-                header,
-                params.client,
-                AnswerSize::Small,
-                move |chain| {
-                    chain.advice("eth_feeHistory", range.clone(), |answer| {
-                        judge_history(answer, &blocks)
-                    })
-                },
-            );
-        }
-        if header.is_from_root_source() {
+        if !source.gateway().has_source() {
             return Err(Error::UnknownFees);
         }
+        if !percentiles.is_sorted() || percentiles.iter().any(|it| !(0.0..=100.0).contains(it)) {
+            return Err(Error::Params("the percentiles must rise, from 0 to 100".into()));
+        }
+        let hashes = Vec::from_iter(headers.iter().map(TrustedHeader::hash));
+        let size = if percentiles.is_empty() { AnswerSize::Small } else { AnswerSize::Large };
+        let prove = move |chain: &Chain| chain.fee_history(&hashes, &percentiles);
+        return source.gateway().answer(header, params.client, size, prove);
     }
     let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
     Ok(json!({
@@ -163,12 +123,13 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
     .into())
 }
 
-/// What the root source said of `header` when a backup was made at it.
+/// What the node gave for `header` when a backup was made at it.
 fn saved_history(
     source: &dyn StateSource,
     header: &TrustedHeader,
     percentiles: &[f64],
 ) -> Option<Value> {
     let fees = source.extras()?.fees.as_ref()?;
-    if fees.block == header.hash() { fees.history_at(percentiles) } else { None }
+    let counts = fees.is_checked || source.gateway().trusts_source();
+    if counts && fees.block == header.hash() { fees.history_at(percentiles) } else { None }
 }

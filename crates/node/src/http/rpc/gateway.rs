@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, Bytes, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::TrustedHeader;
 use larkspur_evm::eip2935::{HISTORY_SERVE_WINDOW, HISTORY_STORAGE_ADDRESS, HISTORY_STORAGE_CODE};
 use larkspur_gateway::Upstream;
@@ -63,7 +63,11 @@ impl Gateway {
 
     /// How long a call waits that has met a pause. The pause may have ended since.
     pub(super) fn pause_left(&self) -> Duration {
-        self.0.sources.as_ref().map_or(Duration::ZERO, |it| it.sources.pause_left()).max(MIN_WAIT)
+        self.0
+            .sources
+            .as_ref()
+            .map_or(Duration::ZERO, |it| it.sources.in_use().pause_left())
+            .max(MIN_WAIT)
     }
 
     /// The answer that `prove` makes of the chain up to `head`. What is proved already is given at once, and all else
@@ -82,24 +86,45 @@ impl Gateway {
         }
         let this = self.clone();
         Ok(Answer::PassedOn(Question::new(size, move || {
-            Ok(this.with_chain(&head, Some(client), None, prove)?.into())
+            Ok(this.with_chain(&head, Some(client), None, &prove)?.into())
         })))
     }
 
-    /// Runs `work` on this thread, which may wait for the source until the `deadline`.
+    /// Runs `work` on this thread, which may wait for the sources until the `deadline`. What the source in use fails to
+    /// give is asked of each other one. If all fail, the error is that of the first.
     pub(super) fn with_chain<T>(
         &self,
         head: &TrustedHeader,
         client: Option<Host>,
         deadline: Option<Instant>,
-        work: impl FnOnce(&Chain) -> Result<T, AnswerError>,
+        work: impl Fn(&Chain) -> Result<T, AnswerError>,
     ) -> Result<T, AnswerError> {
-        let calls = self.calls(client, deadline);
-        work(&self.0.answers.through(
-            head,
-            &*self.0.known,
-            calls.as_ref().map(|it| it as &dyn Upstream),
-        ))
+        let Some(calls) = self.calls(client, deadline) else {
+            return work(&self.0.answers.through(head, &*self.0.known, None));
+        };
+        let through = |standby| {
+            let calls = ClientCalls { standby, ..calls };
+            work(&self.0.answers.through(head, &*self.0.known, Some(&calls)))
+        };
+        through(None).or_else(|failure| {
+            let may_do_better = failure.may_be_one_sources();
+            let mut standbys = calls.shared.sources.standbys().filter(|_| may_do_better);
+            standbys.find_map(|place| through(Some(place)).ok()).ok_or(failure)
+        })
+    }
+
+    /// See [`Chain::pending_nonce`]. Only the source in use is asked, since its pool has what was sent through this node.
+    pub(super) fn pending_nonce(
+        &self,
+        head: &TrustedHeader,
+        sender: Address,
+        latest: u64,
+        client: Host,
+    ) -> Result<u64, AnswerError> {
+        let ask = |source: &dyn Upstream| {
+            self.0.answers.through(head, &*self.0.known, Some(source)).pending_nonce(sender, latest)
+        };
+        self.with_source(Some(client), ask).ok_or(AnswerError::NeedsSource)?
     }
 
     /// See [`Answers::send`]. It waits for the source.
@@ -124,7 +149,12 @@ impl Gateway {
 
     fn calls(&self, client: Option<Host>, deadline: Option<Instant>) -> Option<ClientCalls<'_>> {
         let deadline = deadline.unwrap_or_else(|| Instant::now() + PROOF_TIME);
-        self.0.sources.as_ref().map(|shared| ClientCalls { shared, client, deadline })
+        self.0.sources.as_ref().map(|shared| ClientCalls {
+            shared,
+            client,
+            deadline,
+            standby: None,
+        })
     }
 }
 

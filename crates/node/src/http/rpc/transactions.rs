@@ -32,9 +32,10 @@ pub(super) fn pending_nonce(
     client: Host,
 ) -> Result<Answer, Error> {
     let Some(gateway) = pool(source) else { return Ok(json!(U64::from(latest)).into()) };
-    gateway.answer(source.open(BlockId::Latest)?.0, client, AnswerSize::Small, move |chain| {
-        Ok(to_json(&U64::from(chain.pending_nonce(sender, latest)?)))
-    })
+    let (gateway, (head, _)) = (gateway.clone(), source.open(BlockId::Latest)?);
+    Ok(Answer::PassedOn(Question::new(AnswerSize::Small, move || {
+        Ok(to_json(&U64::from(gateway.pending_nonce(&head, sender, latest, client)?)).into())
+    })))
 }
 
 /// Hands a signed transaction to the root source. It needs no state, so a node that is syncing does so too.

@@ -35,12 +35,16 @@ fn nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked() 
 
 #[test]
 fn a_source_that_lags_never_takes_the_node_back() {
-    for restarts in [false, true] {
+    for end in ["none", "stop", "kill"] {
         let mut it = Sourced::start();
         (0xa2..=0xa4).for_each(|name| it.reach(name, name - 1));
         let newer = it.source.blocks.lock().split_off(2);
-        if restarts {
-            it.node.stop();
+        if end != "none" {
+            if end == "stop" {
+                it.node.stop()
+            } else {
+                drop(it.node)
+            }
             it.node = Sourced::run(&it.place, &it.source);
         }
         // It takes in what one poll gave long before ten more have been made.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use alloy_consensus::transaction::SignerRecoverable;
 use alloy_consensus::{Header, TxEnvelope};
 use alloy_eips::Encodable2718;
-use alloy_primitives::{B256, Bytes, U64};
+use alloy_primitives::{B256, Bytes, U64, keccak256};
 use larkspur_sync::Now;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -143,6 +143,145 @@ fn a_node_and_its_pinned_backup_refuse_altered_answers_and_then_give_the_true_on
                 proved.right(method, &params)
             );
         }
+    }
+}
+
+#[test]
+fn the_history_of_fees_is_worked_out_whatever_the_source_alters_and_a_backup_keeps_it() {
+    let proved = Proved::start(1, "");
+    for nonces in [[0, 1], [2, 3]] {
+        proved.mine(&nonces.map(|nonce| sign(7, 2, nonce, 0)));
+    }
+    proved.serve(|method, _, reply| {
+        if method == "eth_feeHistory" {
+            reply["result"]["oldestBlock"] = json!("0x9");
+            reply["result"]["baseFeePerBlobGas"][1] = json!("0x9");
+            reply["result"]["reward"] = json!([["0x9", "0x9"]]);
+        }
+    });
+    let assert_is_right = |server: &Running, count: &str| {
+        let params = json!([count, "0x3", [10, 90]]);
+        let answer = server.call("eth_feeHistory", params.clone());
+        assert_eq!(answer["result"], proved.right("eth_feeHistory", &params), "{answer}");
+    };
+    assert_is_right(&proved.it.node, "0x3");
+    let falling = proved.it.node.call("eth_feeHistory", json!(["0x1", "latest", [90, 10]]));
+    assert_eq!(falling["error"]["code"], -32602);
+    proved.it.place.output("backup --datadir data --to backup");
+    assert_is_right(&proved.pin(""), "0x1");
+
+    // An earlier release saved the source's word, and did not write this field.
+    let path = proved.it.place.path("backup/fees");
+    let text = String::from_utf8(std::fs::read(&path).unwrap().split_off(32)).unwrap();
+    let text = text.replace(r#""is_checked":true,"#, "");
+    std::fs::write(path, [&keccak256(&text)[..], text.as_bytes()].concat()).unwrap();
+    assert_eq!(
+        proved.pin("").call("eth_feeHistory", json!(["0x1", "0x3"]))["error"]["code"],
+        -32001
+    );
+    assert_is_right(&proved.pin(FLAG), "0x1");
+}
+
+#[test]
+fn what_the_first_source_lacks_comes_from_the_second_but_for_the_pending_nonce() {
+    let second = Source::start();
+    let proved = Proved::start(3, &format!("--root-source {}", second.url));
+    serve(&second, &proved.chain, |_, _, _| {});
+    proved.serve(|method, _, reply| match method {
+        "eth_getBlockReceipts" | "eth_getTransactionReceipt" => reply["result"] = Value::Null,
+        "eth_getTransactionCount" => *reply = json!({ "error": { "code": -32603 } }),
+        _ => {}
+    });
+    let node = &proved.it.node;
+    for (method, params) in proved.calls_about(2) {
+        assert_eq!(node.call(method, params.clone())["result"], proved.right(method, &params));
+    }
+    let nonce = node.call("eth_getTransactionCount", json!([common::USER, "pending"]));
+    assert_eq!(nonce["error"]["code"], -32603, "{nonce}");
+    assert_eq!(node.status()["root_source"], 1);
+}
+
+#[test]
+fn a_pinned_backup_gives_no_lower_tag_than_its_node_had_given() {
+    let proved = Proved::start(6, "");
+    let call_final = |number: usize| {
+        let block = proved.chain.lock().blocks[number].with_hashes();
+        proved.serve(move |_, params, reply| {
+            if params[0] == "safe" || params[0] == "finalized" {
+                reply["result"] = block.clone();
+            }
+        });
+    };
+    let tags = |server: &Running| {
+        ["safe", "finalized"]
+            .map(|tag| server.call("eth_getBlockByNumber", json!([tag]))["result"]["number"].take())
+    };
+    let with_source = format!("--root-source {}", proved.it.source.url);
+    for (given, flags) in [(4, &*with_source), (6, "")] {
+        call_final(given);
+        assert_eq!(tags(&proved.it.node), [0; 2].map(|_| json!(U64::from(given))));
+        std::fs::remove_dir_all(proved.it.place.path("backup")).ok();
+        proved.it.place.output("backup --datadir data --to backup");
+        call_final(2);
+        assert_eq!(tags(&proved.pin(flags)), [0; 2].map(|_| json!(U64::from(given))));
+    }
+}
+
+#[test]
+fn a_head_whose_transactions_are_of_another_chain_is_refused_at_a_first_start_and_later() {
+    let mut proved = Proved::start(2, "");
+    let mut other = Model::new(8, proved.chain.lock().template.clone());
+    for nonce in 0..200 {
+        other.mine(&[sign(8, 1, 6 * nonce, 0)]);
+    }
+    let other = Mutex::new(other);
+    proved.serve(move |method, params, reply| {
+        if method != "eth_chainId" {
+            reply["result"] = json!(other.lock().result(method, params));
+        }
+    });
+    let head_at_refusal = |node: &Running| {
+        node.wait_until("the refusal", |it| it["reason"].to_string().contains("on chain 8"))["head"]
+            .take()
+    };
+    assert_eq!(head_at_refusal(&proved.it.node), 2);
+    let run = |folder| {
+        let flags = format!("--root-source {} --fresh-intervals 1000", proved.it.source.url);
+        proved.it.place.start(&format!("{RUN} --datadir {folder} {flags}"))
+    };
+    assert_eq!(head_at_refusal(&run("empty")), Value::Null);
+    proved.it.node.stop();
+    proved.it.node = run("data");
+    assert_ne!(head_at_refusal(&proved.it.node), 200);
+    proved.serve(|_, _, _| {});
+    proved.mine(&[]);
+}
+
+#[test]
+fn a_source_that_limits_the_addresses_of_a_filter_costs_no_log() {
+    for flags in ["", FLAG] {
+        let proved = Proved::start(1, flags);
+        proved.serve(|method, params, reply| {
+            if method == "eth_getLogs"
+                && params[0]["address"].as_array().is_none_or(|it| it.len() != 1)
+            {
+                *reply =
+                    json!({ "error": { "code": -32701, "message": "Please specify an address" } });
+            }
+        });
+        let mut socket = connect(&proved.it.node);
+        socket.send(Message::text(call("eth_subscribe", json!(["logs"])).to_string())).unwrap();
+        next_text(&mut socket).unwrap();
+        proved.mine(&[0, 1].map(|nonce| sign(7, 2, nonce, 0)));
+        let block = proved.chain.lock().head().clone();
+        for log in block.logs() {
+            let news: Value = next_text(&mut socket).unwrap().parse().unwrap();
+            assert_eq!(news["params"]["result"], *log);
+        }
+        let addresses = [0, 1, 2].map(emitter);
+        let filter = json!([{ "fromBlock": "0x1", "toBlock": "0x2", "address": addresses }]);
+        let answer = proved.it.node.call("eth_getLogs", filter.clone());
+        assert_eq!(answer["result"], proved.right("eth_getLogs", &filter));
     }
 }
 

@@ -1,5 +1,7 @@
 //! The rules for a call: those of a chain of our own, or the gateway's for an Ethereum chain.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use larkspur_chain::TrustedHeader;
 use larkspur_evm::{Fork, Header, Rules};
 use larkspur_gateway::{Description, NoRules};
@@ -28,12 +30,13 @@ pub(super) fn at(
     let chain_id = source.network();
     let time = time.unwrap_or(header.timestamp);
     let rules = || forks.list.lock().rules(chain_id, (header, trusted.hash()), time, chosen);
-    // A backup has asked nothing yet, and a node's first question may still be on its way.
+    // A backup has asked nothing yet, and a node's first question may still be on its way. The answer may be of a fork
+    // that the list lacks, so no call goes before it.
     let has_answer = forks.list.lock().has_answer();
     if !source.gateway().has_source() {
         forks.list.lock().describe(&serde_json::Value::Null, chain_id);
     } else if !has_answer
-        && (source.is_pinned() || rules().is_err())
+        && (source.is_pinned() || !forks.was_asked.load(SeqCst) || rules().is_err())
         && let Some(answer) = source.gateway().with_source(None, Description::ask_forks)
     {
         match answer {
