@@ -47,6 +47,9 @@ Without a floor, a head with a gap was the source's word, and another backend co
 | Prove an old hash in the new head's state (EIP-2935) | Not built. It reaches 8,191 blocks, and only since Prague. |
 | Read the chain id from a transaction of the head, asked for by its hash | Chosen. One answer has both the hash and the id, so no second backend takes part. If the blocks are empty, the walk goes on to a transaction, a block of our own or block 0. |
 
+A head was also noted for the disk as soon as it was named. If the node stopped while that save was under way, a head that it had since refused was still on the disk, and kept the true head out until its date.
+A test met that now and then. A head is now noted only once it can no longer turn out to be of another chain.
+
 The body is not hashed for this. The check is against an honest backend of another chain, and a source that lies is trusted for its head anyway.
 
 ## What the simulation found

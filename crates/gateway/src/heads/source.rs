@@ -107,9 +107,14 @@ impl Source {
         matches!(self.failure, Some(SourceError::OtherChain { .. } | SourceError::OtherGenesis))
     }
 
-    /// The heads that it has named which may mean that the chain has left ours.
+    /// The heads that it has named which may mean that the chain has left ours. One that may yet turn out to be of
+    /// another chain is left out, since it must not outlast a stop or a kill.
     pub(super) fn claims(&self) -> impl Iterator<Item = &TrustedHeader> {
-        let linking = self.walk.iter().filter(|it| !it.is_child).map(|it| &it.head.header);
+        let linking = self
+            .walk
+            .iter()
+            .filter(|it| !it.is_child && !self.needs_check && !it.may_prove_foreign())
+            .map(|it| &it.head.header);
         linking.chain(&self.claim)
     }
 

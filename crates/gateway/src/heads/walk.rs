@@ -41,10 +41,7 @@ impl Own {
     /// Whether a head may be taken that nothing has shown to be of our chain. A node without a state takes its source's
     /// word, and so does one whose chain's headers cannot be hashed.
     pub(super) fn may_leave_gap(&self, walk: &Walk) -> bool {
-        self.canonical.floor().is_none()
-            && (walk.origin == Origin::Chain(walk.head.header.network)
-                || self.held.is_empty()
-                || !walk.head.is_hashed)
+        self.canonical.floor().is_none() && (!walk.may_prove_foreign() || self.held.is_empty())
     }
 
     /// Whether the parent of `child` may lead to a block that the node has, and can still use under this `head`.
@@ -148,6 +145,11 @@ impl Walk {
             revision: own.canonical.revision,
             head,
         }
+    }
+
+    /// Whether the rest of it may show that its head is of another chain.
+    pub(super) fn may_prove_foreign(&self) -> bool {
+        self.head.is_hashed && self.origin != Origin::Chain(self.head.header.network)
     }
 
     pub(super) fn run(&self) -> Run {

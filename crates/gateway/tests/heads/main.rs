@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use serde_json::json;
 
 use self::world::{Backend, Balancer, CHAIN_ID, View, World};
 
@@ -333,4 +334,17 @@ fn without_a_floor_no_head_of_another_chain_is_followed_and_one_good_source_is_e
 #[test]
 fn a_seed_gives_the_same_run_twice() {
     assert_eq!(Run::play(1, true), Run::play(1, true));
+}
+
+#[test]
+fn a_head_is_not_noted_for_the_disk_before_its_chain_id_is_checked() {
+    let mut follower =
+        Run::start(&World::new(), 1, FollowerNotes::default(), Vec::new()).into_inner();
+    let hash = B256::repeat_byte(9);
+    let head = json!({ "number": "0x9", "hash": hash, "parentHash": hash, "stateRoot": hash, "timestamp": "0x9" });
+    for answer in [head, json!("0x8")] {
+        assert!(matches!(follower.due(0, Duration::ZERO), Due::Calls(_)));
+        follower.on_answers(0, vec![Ok(answer)], Duration::ZERO, Duration::ZERO);
+        assert_eq!(follower.notes(Duration::ZERO), FollowerNotes::default());
+    }
 }

@@ -78,6 +78,16 @@ impl Pinned {
         Some(Self { reader, header, state, extras, canonical, gateway, forks, evm_fork, commit })
     }
 
+    /// The blocks that the node had given with this `tag`, or with one that implies it.
+    fn saved_tags(&self, tag: Tag) -> impl Iterator<Item = (Tag, BlockRef)> {
+        let notes = self.reader.source_notes();
+        let safe = notes.safe.filter(|_| tag == Tag::Safe);
+        let saved = [(Tag::Finalized, notes.finalized), (Tag::Safe, safe)].into_iter();
+        saved.filter_map(|(tag, it)| {
+            it.map(|Tagged { number, hash }| (tag, BlockRef { number, hash }))
+        })
+    }
+
     pub(super) fn routes(self) -> Router {
         let status = PinnedStatus {
             network: self.header.network,
@@ -146,7 +156,13 @@ impl StateSource for Pinned {
     }
 
     fn open(&self, block: BlockId) -> Result<(TrustedHeader, View), Error> {
-        if !block.names(&self.header) {
+        let has_tag = |tag| self.saved_tags(tag).any(|(_, it)| it.hash == self.header.hash());
+        let is_tagged = match block {
+            BlockId::Safe => has_tag(Tag::Safe),
+            BlockId::Finalized => has_tag(Tag::Finalized),
+            _ => false,
+        };
+        if !is_tagged && !block.names(&self.header) {
             return Err(Error::not_held(block, &self.header, &[]));
         }
         Ok((self.header.clone(), self.state.clone()))
@@ -169,24 +185,11 @@ impl StateSource for Pinned {
     fn tagged_block(
         &self,
         tag: Tag,
-        upstream: Option<&dyn Upstream>,
+        upstream: &dyn Upstream,
     ) -> Result<Option<BlockRef>, TagError> {
-        let notes = self.reader.source_notes();
-        let saved = [
-            (Tag::Finalized, notes.finalized),
-            (Tag::Safe, notes.safe.filter(|_| tag == Tag::Safe)),
-        ];
-        let saved = saved.into_iter().filter_map(|(tag, it)| {
-            it.map(|Tagged { number, hash }| (tag, BlockRef { number, hash }))
-        });
-        let own = BlockRef { number: self.header.number, hash: self.header.hash() };
-        if saved.clone().any(|(_, it)| it == own) {
-            return Ok(Some(own));
-        }
-        let Some(upstream) = upstream else { return Ok(None) };
         let mut highest = larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?;
-        for (tag, block) in saved {
-            if highest.is_none_or(|it| it.number < block.number.min(own.number)) {
+        for (tag, block) in self.saved_tags(tag) {
+            if highest.is_none_or(|it| it.number < block.number.min(self.header.number)) {
                 match larkspur_gateway::link_tag(tag, block, &self.canonical, upstream) {
                     Err(SourceError::OtherBranch(_)) if tag == Tag::Safe => {}
                     linked => highest = highest.max(Some(linked?)),

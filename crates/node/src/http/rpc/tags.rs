@@ -42,9 +42,9 @@ impl Tags {
         source.open(BlockId::Latest)?;
         let client = Some(caller.client);
         let ask = move || {
-            let asked =
-                source.gateway().with_source(client, |it| source.tagged_block(tag, Some(it)));
-            asked.unwrap_or_else(|| source.tagged_block(tag, None))?.ok_or(Error::NoTag(tag.name()))
+            let block =
+                source.gateway().with_source(client, |upstream| source.tagged_block(tag, upstream));
+            block.transpose()?.flatten().ok_or(Error::NoTag(tag.name()))
         };
         let BlockRef { number, hash } =
             pass_on(Question::new(AnswerSize::Small, ask), caller).await?;

@@ -253,6 +253,7 @@ fn a_head_whose_transactions_are_of_another_chain_is_refused_at_a_first_start_an
     proved.it.node.stop();
     proved.it.node = run("data");
     assert_ne!(head_at_refusal(&proved.it.node), 200);
+    proved.chain.lock().template.timestamp += 1;
     proved.serve(|_, _, _| {});
     proved.mine(&[]);
 }
