@@ -98,6 +98,8 @@ pub(super) enum Progress {
 /// What a walk has found out about the chain of its head.
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
+    /// Neither the head nor the node's own block can be hashed, so nothing can be shown.
+    Unprovable,
     /// It has passed no block with transactions.
     Unknown,
     /// The transactions of this block may show it.
@@ -131,6 +133,8 @@ pub(super) struct Walk {
 
 impl Walk {
     pub(super) fn new(head: Head, is_child: bool, own: &Own, now: Duration) -> Self {
+        let is_provable =
+            head.is_hashed || own.held.last().is_some_and(|it| Head::of_store(it).is_hashed);
         Self {
             is_child,
             lowest: BlockRef::of(&head.header),
@@ -140,7 +144,7 @@ impl Walk {
             hashes: vec![head.header.hash()],
             fetched: vec![head.header.clone()],
             is_above_floor: false,
-            origin: Origin::Unknown,
+            origin: if is_provable { Origin::Unknown } else { Origin::Unprovable },
             shortcut: None,
             revision: own.canonical.revision,
             head,
@@ -149,7 +153,7 @@ impl Walk {
 
     /// Whether the rest of it may show that its head is of another chain.
     pub(super) fn may_prove_foreign(&self) -> bool {
-        self.head.is_hashed && self.origin != Origin::Chain(self.head.header.network)
+        ![Origin::Unprovable, Origin::Chain(self.head.header.network)].contains(&self.origin)
     }
 
     pub(super) fn run(&self) -> Run {
@@ -248,7 +252,7 @@ impl Walk {
             if self.is_collecting {
                 self.branch.push(header.clone());
             }
-            if self.origin == Origin::Unknown && self.head.is_hashed && has_transactions(header) {
+            if self.origin == Origin::Unknown && has_transactions(header) {
                 self.origin = Origin::Witness(self.lowest);
             }
             let Some(parent) = BlockRef::parent_of(header) else {

@@ -3,7 +3,7 @@
 //! The gateway's own tests have every kind of bad backend. These check that the node is wired to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use alloy_consensus::transaction::SignerRecoverable;
 use alloy_consensus::{Header, TxEnvelope};
@@ -235,9 +235,14 @@ fn a_head_whose_transactions_are_of_another_chain_is_refused_at_a_first_start_an
         other.mine(&[sign(8, 1, 6 * nonce, 0)]);
     }
     let other = Mutex::new(other);
+    let is_hashed = Arc::new(AtomicBool::new(true));
+    let hashes = is_hashed.clone();
     proved.serve(move |method, params, reply| {
         if method != "eth_chainId" {
             reply["result"] = json!(other.lock().result(method, params));
+        }
+        if reply["result"].is_object() && !hashes.load(SeqCst) {
+            reply["result"]["requestsHash"] = json!(B256::ZERO);
         }
     });
     let head_at_refusal = |node: &Running| {
@@ -251,6 +256,8 @@ fn a_head_whose_transactions_are_of_another_chain_is_refused_at_a_first_start_an
     };
     assert_eq!(head_at_refusal(&run("empty")), Value::Null);
     proved.it.node.stop();
+    // The other chain need not have Ethereum's headers.
+    is_hashed.store(false, SeqCst);
     proved.it.node = run("data");
     assert_ne!(head_at_refusal(&proved.it.node), 200);
     proved.chain.lock().template.timestamp += 1;
