@@ -56,6 +56,8 @@ The node had just joined, so it lacked the headers. Receipts are from five block
 | logs of 100 blocks | 2 | 298 | 30 | 1,341 | 169 | 4,730 |
 | the same search again | 2 | 0 | 24 | 8 | 148 | 10 |
 
+With 16 small blocks asked for together, a search of 100 blocks at 50 ms a call took 1.85 to 1.95 s and 299 calls in three runs. That was against a stand-in with one transaction in each block, on a loaded machine; 0.3.0 took 0.12 s there.
+
 A receipt takes 3 calls if the node holds the header. An indexer that catches up pays the most: up to three calls for each block, where two did for 10,000 blocks.
 
 The aim was fewer lines, and it was missed. `source_client/` (1,841 lines) went, and `gateway/answers/` came, at about 2,050. With the node's side, this change added about 550 lines.

@@ -203,7 +203,7 @@ fn what_the_first_source_lacks_comes_from_the_second_but_for_the_pending_nonce()
 
 #[test]
 fn a_pinned_backup_gives_no_lower_tag_than_its_node_had_given() {
-    let proved = Proved::start(6, "");
+    let proved = Proved::start(5, "");
     let call_final = |number: usize| {
         let block = proved.chain.lock().blocks[number].with_hashes();
         proved.serve(move |_, params, reply| {
@@ -217,7 +217,7 @@ fn a_pinned_backup_gives_no_lower_tag_than_its_node_had_given() {
             .map(|tag| server.call("eth_getBlockByNumber", json!([tag]))["result"]["number"].take())
     };
     let with_source = format!("--root-source {}", proved.it.source.url);
-    for (given, flags) in [(4, &*with_source), (6, "")] {
+    for (given, flags) in [(4, &*with_source), (5, "")] {
         call_final(given);
         assert_eq!(tags(&proved.it.node), [0; 2].map(|_| json!(U64::from(given))));
         std::fs::remove_dir_all(proved.it.place.path("backup")).ok();
