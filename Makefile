@@ -56,7 +56,7 @@ package: build
 
 ## test-package: that package, installed and put through a join; needs root
 test-package: package
-	@scripts/need curl iproute2 jq lintian man-db procps strace systemd
+	@scripts/need curl git iproute2 jq lintian man-db procps strace systemd
 	packaging/test
 
 ## image: an OCI image, in dist/
@@ -128,7 +128,7 @@ lint: setup setup-js doc
 	$(CLIENTS)/node_modules/.bin/eslint --config $(CLIENTS)/eslint.config.js --max-warnings 0 crates $(CLIENTS)
 	cargo fmt --all --check
 	cargo clippy $(ALL) --all-targets -- -D warnings
-	cp Cargo.lock testing/fuzz/ && cd testing/fuzz && cargo fmt --check && cargo clippy --release -- -D warnings
+	cp Cargo.lock testing/fuzz/ && cd testing/fuzz && cp manifest.toml Cargo.toml && cargo fmt --check && cargo clippy --release -- -D warnings
 
 ## doc: the API documents, in target/doc
 doc: setup

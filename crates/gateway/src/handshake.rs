@@ -4,12 +4,12 @@
 //! from the source, and is asked for again in case another chain's backend gave it.
 
 use alloy_consensus::constants::{HOODI_GENESIS_HASH, MAINNET_GENESIS_HASH, SEPOLIA_GENESIS_HASH};
-use alloy_primitives::{B256, FixedBytes, U64};
+use alloy_primitives::{B256, Bytes, FixedBytes, U64, keccak256};
 use larkspur_chain::{EthChain, Network};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::{SourceError, Upstream};
+use crate::{SourceError, Upstream, encoded_header};
 
 /// The method by which a Larkspur node gives its [`Description`] to a node whose source it is.
 pub const DESCRIPTION_METHOD: &str = "larkspur_describeChain";
@@ -24,6 +24,8 @@ pub struct Description {
     pub genesis: Option<B256>,
     /// The id that peers know the chain by.
     pub network_id: Option<u64>,
+    /// The encoded header of the block that the handshake names.
+    pub header: Option<Bytes>,
 }
 
 impl Description {
@@ -38,7 +40,7 @@ impl Description {
         let genesis = network.eth.map(|it| it.genesis).or(public);
         let usual_id = (public.is_some() && genesis == public).then_some(network.id);
         let network_id = network.eth.and_then(|it| it.network_id).or(usual_id);
-        Self { config: Value::Null, genesis, network_id }
+        Self { genesis, network_id, ..Self::default() }
     }
 
     /// Asks for the forks. A Larkspur node has no `eth_config`, and gives its whole description instead.
@@ -56,19 +58,34 @@ impl Description {
     /// Asks for the genesis and the network id, as far as they are missing.
     pub fn complete(&mut self, upstream: &dyn Upstream) -> Result<(), SourceError> {
         if self.genesis.is_none() && !self.config.is_null() {
-            let hash = |method, params| {
-                let block = upstream.call(method, params)?;
-                B256::deserialize(&block["hash"]).map_err(|_| SourceError::Lacks(0))
-            };
-            // A client that has pruned its old blocks still has their headers.
-            let genesis = hash("eth_getBlockByNumber", json!(["0x0", false]))
-                .or_else(|_| hash("eth_getHeaderByNumber", json!(["0x0"])));
-            self.genesis = Some(genesis?);
+            self.genesis = Some(self.ask_header(upstream, 0)?);
         }
         if self.network_id.is_none() {
             self.network_id = Some(upstream.ask::<U64>("net_version", json!([]))?.to());
         }
         Ok(())
+    }
+
+    /// Asks for the header of block `number`, and returns the hash that the source gives it.
+    pub fn ask_header(
+        &mut self,
+        upstream: &dyn Upstream,
+        number: u64,
+    ) -> Result<B256, SourceError> {
+        let mut ask = |method, params| {
+            let block = upstream.call(method, params)?;
+            let hash = B256::deserialize(&block["hash"]).map_err(|_| SourceError::Lacks(number))?;
+            self.header = encoded_header(&block);
+            Ok(hash)
+        };
+        // A client that has pruned its old blocks still has their headers.
+        ask("eth_getBlockByNumber", json!([U64::from(number), false]))
+            .or_else(|_: SourceError| ask("eth_getHeaderByNumber", json!([U64::from(number)])))
+    }
+
+    /// Its header, if that has this `hash`.
+    pub fn header_of(&self, hash: B256) -> Option<Bytes> {
+        self.header.clone().filter(|rlp| keccak256(rlp) == hash)
     }
 
     /// The handshake's values, if it has them all.

@@ -1,7 +1,7 @@
 //! The header in a root source's JSON of a block.
 
 use alloy_consensus::{Header as EthHeader, Sealed};
-use alloy_primitives::{B256, Sealable, U64, keccak256};
+use alloy_primitives::{B256, Bytes, Sealable, U64, keccak256};
 use larkspur_chain::{Header, TrustedHeader};
 use serde::Deserialize;
 use serde_json::Value;
@@ -29,6 +29,11 @@ pub fn hashed_header(block: &Value) -> Option<Sealed<EthHeader>> {
     let has_true_names =
         alloy_rlp::decode_exact::<EthHeader>(&encoded).is_ok_and(|it| it == header);
     (has_true_names && keccak256(&encoded) == named).then(|| header.seal_unchecked(named))
+}
+
+/// The [header](hashed_header) of `block`, as peers send it.
+pub fn encoded_header(block: &Value) -> Option<Bytes> {
+    Some(alloy_rlp::encode(hashed_header(block)?.inner()).into())
 }
 
 /// The node's header for `block`, which keeps all of the JSON. This checks no hash.

@@ -14,7 +14,7 @@ mod upstream;
 pub use error::SourceError;
 pub use forks::{ForkList, NoRules, forks_to_list};
 pub use handshake::{DESCRIPTION_METHOD, Description};
-pub use header::{hashed_header, vouched_header};
+pub use header::{encoded_header, hashed_header, vouched_header};
 pub use heads::{
     BlockRef, Call, Canonical, Due, Follower, FollowerConfig, FollowerNotes, FollowerStatus, Tag,
     tagged_block,

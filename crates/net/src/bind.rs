@@ -14,18 +14,20 @@ const ACCEPT_QUEUE: u32 = 1024;
 const PORT_ATTEMPTS: usize = 16;
 
 /// Discovery's sockets. It keeps the two address families apart, so it needs one for each.
+#[derive(Default)]
 pub(crate) struct UdpSockets {
     pub(crate) ipv4: Option<UdpSocket>,
     pub(crate) ipv6: Option<UdpSocket>,
 }
 
-/// Listens on `addr`. Port 0 picks one that is free for both protocols.
-pub(crate) fn listen(addr: SocketAddr) -> io::Result<(TcpListener, UdpSockets)> {
+/// Listens on `addr` by TCP, and perhaps `by_udp`. Port 0 picks one that is free for both protocols.
+pub(crate) fn listen(addr: SocketAddr, by_udp: bool) -> io::Result<(TcpListener, UdpSockets)> {
     let attempts = if addr.port() == 0 { PORT_ATTEMPTS } else { 1 };
-    (1..attempts).fold(try_listen(addr), |bound, _| bound.or_else(|_| try_listen(addr)))
+    let attempt = || try_listen(addr, by_udp);
+    (1..attempts).fold(attempt(), |bound, _| bound.or_else(|_| attempt()))
 }
 
-fn try_listen(addr: SocketAddr) -> io::Result<(TcpListener, UdpSockets)> {
+fn try_listen(addr: SocketAddr, by_udp: bool) -> io::Result<(TcpListener, UdpSockets)> {
     let tcp = tcp_socket(addr)?;
     let is_dual_stack = addr.is_ipv6() && addr.ip().is_unspecified();
     if is_dual_stack {
@@ -34,6 +36,9 @@ fn try_listen(addr: SocketAddr) -> io::Result<(TcpListener, UdpSockets)> {
     // The connections of our last run may still linger on this port.
     tcp.set_reuseaddr(true)?;
     tcp.bind(addr)?;
+    if !by_udp {
+        return Ok((tcp.listen(ACCEPT_QUEUE)?, UdpSockets::default()));
+    }
     let addr = tcp.local_addr()?;
     let ipv4 = match addr {
         SocketAddr::V4(_) => Some(addr),

@@ -18,6 +18,12 @@ pub enum CloseReason {
     Unreachable(io::ErrorKind),
     /// It stopped answering.
     TimedOut,
+    /// It stopped answering with a reply due, and had sent nothing that fills a packet.
+    OnlySmallPackets,
+    /// It is outside the allowed subnets, and was not dialled.
+    NotAllowed,
+    /// The operator has named it with our own key, at an address that is not ours.
+    OwnKey,
     /// It closed the socket during the handshake, as a node does that has another key than we think.
     HungUpInHandshake,
     /// It closed the socket later, without a Disconnect.
@@ -44,6 +50,9 @@ impl fmt::Display for CloseReason {
         match self {
             Self::Unreachable(cause) => write!(f, "could not be reached ({cause})"),
             Self::TimedOut => f.write_str("stopped answering"),
+            Self::OnlySmallPackets => f.write_str("stopped answering before any large reply"),
+            Self::NotAllowed => f.write_str("lay outside --netrestrict"),
+            Self::OwnKey => f.write_str("had this node's own key"),
             Self::HungUpInHandshake => f.write_str("hung up during the handshake"),
             Self::HungUp => f.write_str("hung up without a reason"),
             Self::Left(reason) => write!(f, "disconnected with the reason \"{reason}\""),

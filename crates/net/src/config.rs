@@ -1,8 +1,9 @@
 //! What a network is started with, and why it may fail to start.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
+use ipnet::IpNet;
 use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, Subnet, eth};
 use secp256k1::SecretKey;
 
@@ -27,9 +28,13 @@ pub struct Config {
     pub max_peers: usize,
     /// The file descriptors for all sockets to other nodes. See [`SocketLimits`](crate::SocketLimits).
     pub descriptors: usize,
+    /// Whether we take part in discovery. If not, we have no UDP socket, and dial only static peers.
+    pub discovers: bool,
+    /// Unless it is empty, we exchange nothing with a node outside these subnets, even a static peer.
+    pub allowed_subnets: Vec<IpNet>,
     /// The nodes from which discovery starts, each a [`NodeUrl`](crate::NodeUrl).
     pub bootnodes: Vec<String>,
-    /// The peers that we always want, in the same form.
+    /// The peers that we always want, in the same form. They lead into discovery too.
     pub static_peers: Vec<String>,
     /// What [`NetworkHandle::known_peers`](crate::NetworkHandle::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
@@ -51,7 +56,7 @@ pub struct Config {
     pub memory_bytes: usize,
     /// The largest message that a peer may send, unless one of our requests
     /// [allows](larkspur_wire::Request::max_accepted_bytes) a larger reply. Anything larger is a breach of
-    /// the protocol, and is refused before it is read or decompressed.
+    /// the protocol. Only the eth messages of other clients are exempt.
     pub max_unrequested_bytes: usize,
     /// A lower limit of the same kind, which holds until we have synced.
     pub max_gossip_bytes: usize,
@@ -82,6 +87,8 @@ impl Config {
             map_port: false,
             max_peers: 50,
             descriptors: usize::MAX,
+            discovers: true,
+            allowed_subnets: Vec::new(),
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
             known_peers: Vec::new(),
@@ -99,6 +106,12 @@ impl Config {
             eth: None,
             hold_dials: false,
         }
+    }
+
+    /// Whether we may talk to a node at `ip`.
+    pub(crate) fn allows(&self, ip: IpAddr) -> bool {
+        let ip = ip.to_canonical();
+        self.allowed_subnets.is_empty() || self.allowed_subnets.iter().any(|it| it.contains(&ip))
     }
 }
 

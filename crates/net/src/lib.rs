@@ -48,6 +48,7 @@ pub use discovery::{RecordList, record};
 pub use event::{Event, PeerInfo};
 pub use handle::Refill;
 pub use identity::{Contact, Enr, NodeId, node_id, random_key};
+pub use ipnet::IpNet;
 pub use larkspur_wire::{PeerId, Reputation};
 pub use limits::Permit;
 pub use network::NetworkHandle;

@@ -29,6 +29,7 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
     let mut recent = RecentHosts::default();
     loop {
         match listener.accept().await {
+            Ok((_, from)) if !hub.config.allows(from.ip()) => {}
             Ok((stream, from)) => {
                 let host = Host::of(from.ip());
                 let traffic = Arc::<Traffic>::default();

@@ -20,7 +20,8 @@ use crate::event::{Event, PeerInfo};
 use crate::handle::Refill;
 use crate::helpers::Helpers;
 use crate::hub::Hub;
-use crate::identity::Contact;
+use crate::identity::{Contact, NodeId};
+use crate::node_url::NodeUrl;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
@@ -70,7 +71,8 @@ impl NetworkHandle {
         let _inside = handle.enter();
 
         let addr = config.listen;
-        let (tcp, udp) = bind::listen(addr).map_err(|source| Error::Listen { addr, source })?;
+        let (tcp, udp) = bind::listen(addr, config.discovers)
+            .map_err(|source| Error::Listen { addr, source })?;
         config.listen = tcp.local_addr()?;
         if let Some(advertise) = config.advertise.as_mut().filter(|addr| addr.port() == 0) {
             advertise.set_port(config.listen.port());
@@ -264,6 +266,16 @@ impl NetworkHandle {
         }
     }
 
+    /// Changes the Ethereum headers that peers are served.
+    pub fn change_eth_headers(&self, change: impl FnOnce(&mut eth::Headers)) {
+        change(&mut self.hub.eth_headers.lock());
+    }
+
+    /// Says that the chain has a new Ethereum block of `bytes`, so that peers may push it.
+    pub fn report_eth_block(&self, bytes: u64) {
+        self.hub.note(|manager, now| manager.report_eth_block(now, bytes));
+    }
+
     /// Notes whether every new root takes a heal. Later connections then keep snap/1 wherever they can.
     pub fn set_follows_by_healing(&self, by_healing: bool) {
         self.hub.follows_by_healing.store(by_healing, Ordering::SeqCst);
@@ -277,6 +289,16 @@ impl NetworkHandle {
     /// Dials `contact` once. If it answers it is kept like a static peer, but not dialled again.
     pub fn dial(&self, contact: Contact) {
         self.hub.update(|manager, now| manager.invite(now, contact));
+    }
+
+    /// Adds a [static peer](Config::static_peers), or gives one a new address.
+    pub fn add_peer(&self, url: NodeUrl) -> Result<(), Error> {
+        self.discovery.static_peers.add(url)
+    }
+
+    /// Disconnects node `id`, and if it is a static peer, makes it a stranger.
+    pub fn remove_peer(&self, id: NodeId) {
+        self.discovery.static_peers.remove(id);
     }
 
     /// Closes a connection, and holds nothing against the peer.
@@ -329,7 +351,8 @@ impl NetworkHandle {
 
     /// Our enode URL. Unless it was configured, the address in it is our best guess so far.
     pub fn enode(&self) -> String {
-        self.discovery.local_node().contact.to_string()
+        let query = if self.hub.config.discovers { "" } else { "?discport=0" };
+        format!("{}{query}", self.discovery.local_node().contact)
     }
 
     /// Our current record, as text.

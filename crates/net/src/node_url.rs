@@ -71,6 +71,10 @@ pub struct Enode {
 }
 
 impl Enode {
+    pub(crate) fn new(Contact { key, addr }: Contact, discovery_port: u16) -> Self {
+        Self { key, host: addr.ip().to_string(), port: addr.port(), discovery_port }
+    }
+
     /// Where to dial it, if its host needs no lookup.
     pub(crate) fn contact(&self) -> Option<Contact> {
         Some(self.at(self.host.parse().ok()?))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_gateway::{BlockRef, SourceError, Tag, Upstream};
+use larkspur_net::NetworkHandle;
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
@@ -157,6 +158,11 @@ pub trait Backend: Send + Sync {
     /// Takes the headers of blocks that are about to be submitted, so that a node which is behind can link those to
     /// the highest header that it knows. It ignores any that it cannot trust.
     fn submit_headers(&self, _headers: Vec<SignedHeader>) {}
+
+    /// Its network, for a caller who has the [token](crate::admin_token).
+    fn net_for_operator(&self, _token: B256) -> Option<&NetworkHandle> {
+        None
+    }
 
     /// The ticket that the next [`OperatorsWord`] must name.
     fn go_on_ticket(&self) -> Option<B64> {

@@ -1,9 +1,10 @@
 //! The data folder: what lies where, who may use it, and the node's identity.
 //!
-//! The key is written whole or not at all, is readable by its owner only, and is never replaced.
+//! The key is written whole or not at all, for its owner only, and is never replaced. It may be a read-only secret.
 //! The folder may have an operator's files in it too, and none of those is removed or written to.
 
 use std::fs::{self, File, Permissions, TryLockError};
+use std::io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -61,6 +62,12 @@ impl DataDir {
     /// Where the store is.
     pub fn state(&self) -> PathBuf {
         self.0.join("state")
+    }
+
+    /// Where a `command` keeps a data folder of its own for a while. It is on the store's disk if there is a store.
+    pub fn scratch(&self, command: &str) -> Self {
+        let parent = if self.state().exists() { self.state() } else { self.0.clone() };
+        Self(draft_of(&parent.join(command)))
     }
 
     /// Where a store is until it is complete. Only the holder of the [lock](Self::lock) may use it.
@@ -186,7 +193,11 @@ impl DataDir {
             if path.is_file()
                 && let Ok(file) = File::open(path)
             {
-                file.sync_all()?;
+                match file.sync_all() {
+                    // A secret that is mounted here has nothing to write.
+                    Err(error) if matches!(error.kind(), ReadOnlyFilesystem | InvalidInput) => {}
+                    synced => synced?,
+                }
             }
         }
         OsFileSystem.sync_dir(&self.0)?;
@@ -230,11 +241,10 @@ impl DataDir {
         !self.state().is_symlink() && entries.all(|entry| entry.is_ok_and(is_ours))
     }
 
-    /// The room on the store's disk, which a link or a mount may make another than the folder's.
-    pub(crate) fn free_bytes(&self) -> Option<u64> {
+    /// The store's disk, which a link or a mount may make another than the folder's.
+    pub(crate) fn disk(&self) -> Option<rustix::fs::StatVfs> {
         let state = self.state();
-        let disk = rustix::fs::statvfs(if state.exists() { &state } else { &self.0 }).ok()?;
-        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+        rustix::fs::statvfs(if state.exists() { &state } else { &self.0 }).ok()
     }
 
     /// Reads the node's key. The folder and the key are made if they are missing.
@@ -256,12 +266,22 @@ impl DataDir {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.map_err(failed)?,
         };
-        let Ok(key) = String::from_utf8_lossy(&text).trim().parse() else {
+        let Ok(key) = parse_key(&String::from_utf8_lossy(&text)) else {
             return Err(DataDirError::BadKey(path));
         };
         if fs::metadata(&path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
-            warn!("other users had access to {}, and now have none", path.display());
-            fs::set_permissions(&path, Permissions::from_mode(0o600)).map_err(failed)?;
+            // A secret is whoever's has mounted it, and others may rely on its mode.
+            let is_ours = path.symlink_metadata().is_ok_and(|file| {
+                file.is_file() && file.uid() == rustix::process::geteuid().as_raw()
+            });
+            if is_ours && fs::set_permissions(&path, Permissions::from_mode(0o600)).is_ok() {
+                warn!("other users had access to {}, and now have none", path.display());
+            } else {
+                warn!(
+                    "other users may read {}, whose mode this node cannot change",
+                    path.display()
+                );
+            }
         }
         Ok(Some(key))
     }
@@ -287,6 +307,11 @@ impl DataDir {
         fs::remove_file(lock_file).ok();
         sync_name(&self.key_file())
     }
+}
+
+/// Reads the `text` of a key file: 64 hex digits, with whatever an editor or another tool has put around them.
+pub fn parse_key(text: &str) -> Result<SecretKey, secp256k1::Error> {
+    text.trim_start_matches('\u{feff}').trim().trim_start_matches("0x").parse()
 }
 
 fn names_in(dir: &Path) -> Vec<String> {

@@ -1,10 +1,11 @@
-//! The operator's word to a running node that the chain has not gone past its block.
+//! How a caller proves to be the node's operator, who is whoever can read its key.
 //!
-//! The word is signed with the node's own key, so reaching the HTTP port is not enough to give it. It names a random
+//! A call that changes the node's peers carries a [token](admin_token). The operator's *word*, that the chain has not gone
+//! past the node's block, needs more. It is signed with the node's own key, so reaching the HTTP port is not enough to give it. It names a random
 //! *ticket* that the process holds only in memory, and replaces after each use. So no unit file, disk image or
 //! recorded call can give the word again.
 
-use alloy_primitives::{B64, Bytes, keccak256};
+use alloy_primitives::{B64, B256, Bytes, keccak256};
 use parking_lot::Mutex;
 use secp256k1::ecdsa::Signature;
 use secp256k1::{Message, PublicKey, SecretKey};
@@ -54,15 +55,27 @@ fn digest(from: u64, ticket: B64) -> Message {
     Message::from_digest(keccak256(format!("larkspur go-on --from {from} --ticket {ticket}")).0)
 }
 
+/// The bearer token for the `admin_` calls that change the node with this `key`. It does not give the key away.
+pub fn admin_token(key: &SecretKey) -> B256 {
+    keccak256([b"larkspur admin token".as_slice(), &key.to_secret_bytes()].concat())
+}
+
 /// The node's side.
 pub(crate) struct Tickets {
     key: PublicKey,
+    /// Hashes are compared, so that the time which that takes says nothing of the token.
+    token_hash: B256,
     current: Mutex<B64>,
 }
 
 impl Tickets {
-    pub(crate) fn new(key: PublicKey) -> Self {
-        Self { key, current: Mutex::new(B64::new(rand::random())) }
+    pub(crate) fn new(key: &SecretKey) -> Self {
+        let token_hash = keccak256(admin_token(key));
+        Self { key: key.public_key(), token_hash, current: Mutex::new(B64::new(rand::random())) }
+    }
+
+    pub(crate) fn is_admin_token(&self, token: B256) -> bool {
+        keccak256(token) == self.token_hash
     }
 
     pub(crate) fn current(&self) -> B64 {
@@ -90,7 +103,7 @@ mod tests {
     #[test]
     fn a_word_counts_once_and_only_as_the_nodes_own_key_has_signed_it() {
         let key = larkspur_net::random_key();
-        let tickets = Tickets::new(key.public_key());
+        let tickets = Tickets::new(&key);
         let word = OperatorsWord::sign(7, tickets.current(), &key);
         for forged in [
             OperatorsWord::sign(7, tickets.current(), &larkspur_net::random_key()),
@@ -99,7 +112,7 @@ mod tests {
         ] {
             assert_eq!(tickets.redeem(&forged), Err(WordRefused::NotTheOperator));
         }
-        assert_eq!(Tickets::new(key.public_key()).redeem(&word), Err(WordRefused::OldTicket));
+        assert_eq!(Tickets::new(&key).redeem(&word), Err(WordRefused::OldTicket));
         assert_eq!(tickets.redeem(&word), Ok(()));
         assert_eq!(tickets.redeem(&word), Err(WordRefused::OldTicket));
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use larkspur_chain::{BlockRef, Untrusted};
 use larkspur_net::CloseReason;
+use larkspur_net::rlpx::DisconnectReason;
 use larkspur_store::RoomNeeded;
 
 use crate::{Equivocation, units};
@@ -55,6 +56,8 @@ pub enum Reason {
     UnknownValidators(u64),
     /// A fresh root is known, but no peer has lately given us anything of it.
     NotServed,
+    /// The same, and most peers that have left were silent from their first large reply on.
+    LargeRepliesLost,
     /// The operator's root source cannot be used; the text says why.
     RootSource(String),
     /// Writes fail for lack of room.
@@ -99,7 +102,7 @@ impl Reason {
             Self::Equivocation(_) => "equivocation",
             Self::Unlinked(_) => "unlinked",
             Self::UnknownValidators(_) => "unknown_validators",
-            Self::NotServed => "not_served",
+            Self::NotServed | Self::LargeRepliesLost => "not_served",
             Self::RootSource(_) => "root_source",
             Self::DiskFull | Self::NoRoomToHeal(_) => "disk_full",
             Self::DiskStalled => "disk_stalled",
@@ -141,12 +144,18 @@ impl Reason {
 
     /// What the operator can do. There is advice exactly for the reasons that leave a node stuck.
     pub fn advice(&self) -> Option<&'static str> {
+        if let Self::NoPeers(ends) | Self::DroppedByPeers(ends) = self
+            && let Some(advice) = ends.first().and_then(|(commonest, _)| advice_after(*commonest))
+        {
+            return Some(advice);
+        }
         Some(match self {
             Self::StartFailed(_) => "Put that right, and the node starts by itself.",
             Self::NoValidators => {
                 "Get the network file from whoever runs the network. To follow an Ethereum chain, \
                  set --root-source."
             }
+            Self::LargeRepliesLost => MTU_ADVICE,
             Self::DroppedByPeers(_) => {
                 "Nodes can be reached, and this one keeps trying. If they are full, name others \
                  with --peer. If they hang up, check that the enode URLs have their current keys."
@@ -160,7 +169,8 @@ impl Reason {
             }
             Self::NoPeers(_) => {
                 "Check that the network file's bootnodes can be reached by TCP and UDP, or name a \
-                 node with --peer."
+                 node with --peer. That is needed with --nodiscover, and if --netrestrict shuts the \
+                 bootnodes out."
             }
             Self::NoFreshRoot { .. } => {
                 "Check that the network is making roots, that the network file is the right one, \
@@ -286,6 +296,7 @@ impl fmt::Display for Reason {
                 )
             }
             Self::NotServed => f.write_str("no peer serves a fresh root"),
+            Self::LargeRepliesLost => f.write_str("peers answer, but no large reply arrives"),
             Self::RootSource(why) => write!(f, "the root source cannot be used: {why}"),
             Self::DiskFull => f.write_str("the disk is full"),
             Self::NoRoomToHeal(RoomNeeded { block, least_bytes, most_bytes }) => write!(
@@ -309,6 +320,25 @@ impl fmt::Display for Reason {
             Self::Following => f.write_str("following the chain"),
         }
     }
+}
+
+const MTU_ADVICE: &str = "The path may drop large packets, as under a VPN or a tunnel. Lower the MTU of this \
+     machine's or container's interface to that of the path, such as 1280. If that does not help, name \
+     another node with --peer.";
+
+/// What to do about a way in which connections end, if that has a cause of its own.
+fn advice_after(close_reason: CloseReason) -> Option<&'static str> {
+    Some(match close_reason {
+        CloseReason::OwnKey | CloseReason::Left(DisconnectReason::ALREADY_CONNECTED) => {
+            "Another node seems to have this node's own key, as after a machine or a data folder is \
+             cloned. Stop the copy, delete its node.key, and start it: it makes a new key."
+        }
+        CloseReason::OnlySmallPackets => MTU_ADVICE,
+        CloseReason::NotAllowed => {
+            "Add the peer's subnet to --netrestrict, or name a peer that is inside."
+        }
+        _ => return None,
+    })
 }
 
 /// The commonest ways in which connections ended, such as "3 nodes stopped answering; 1 node named

@@ -13,7 +13,7 @@ use clap::builder::TypedValueParser;
 use clap::error::ErrorKind;
 use clap::{Arg, Command, Parser, value_parser};
 use larkspur_evm::Fork;
-use larkspur_net::NodeUrl;
+use larkspur_net::{IpNet, NodeUrl};
 use larkspur_sync::RollForward;
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use tracing::warn;
@@ -40,11 +40,21 @@ pub struct Settings {
     #[arg(long)]
     pub map_port: bool,
 
-    /// A node to stay connected to, besides those that discovery finds: enode://KEY@HOST:PORT or
+    /// A node to stay connected to, which also leads into discovery: enode://KEY@HOST:PORT or
     /// a record; may be repeated
     #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]
     #[arg(value_parser = |url: &str| url.parse::<NodeUrl>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
+
+    /// Turn discovery off: use no UDP, and dial only static peers and those of --peer or admin_addPeer.
+    /// Other nodes may still connect
+    #[arg(long)]
+    pub nodiscover: bool,
+
+    /// Dial, accept and discover only nodes in these subnets, such as 10.0.0.0/8,fd00::/8; may be
+    /// repeated [default: any]
+    #[arg(long, value_name = "CIDR", value_delimiter = ',', value_parser = parse_subnet)]
+    pub netrestrict: Vec<IpNet>,
 
     /// An Ethereum JSON-RPC endpoint, http or https, to trust for its head in place of signed headers; may be
     /// repeated, in order of preference
@@ -149,6 +159,12 @@ pub struct SourceSettings {
     /// chain comes on top [default: no limit until the source answers with HTTP 429]
     #[arg(long, value_name = "CALLS", value_parser = parse_rate)]
     pub root_source_rate: Option<f64>,
+}
+
+fn parse_subnet(text: &str) -> Result<IpNet, &'static str> {
+    text.trim()
+        .parse()
+        .or(Err("it must be a subnet such as 10.0.0.0/8, or 10.1.2.3/32 for one machine"))
 }
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {

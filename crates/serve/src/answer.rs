@@ -83,7 +83,7 @@ fn answer_on<S: Sink>(
             ranges::accounts::<S>(&view, *span, *known, encoding, budget)
         }
         (Request::GetStorageRanges { accounts, span, known, .. }, Some(view)) => {
-            ranges::storage::<S>(&view, accounts, *span, *known, budget)
+            ranges::storage::<S>(&view, accounts, *span, *known, encoding, budget)
         }
         (Request::GetTrieNodes { paths, .. }, Some(view)) => {
             nodes(&view, paths, budget).map(Answer::from)

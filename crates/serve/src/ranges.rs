@@ -233,12 +233,13 @@ impl Limits<'_> {
 }
 
 /// The storage of the first of `accounts`. `span` and `known` are of the first tree, and only the
-/// last has a proof.
+/// last has a proof. By snap the answer is empty if it comes to an account that the state lacks.
 pub(crate) fn storage<S: Sink>(
     view: &View,
     accounts: &[B256],
     mut span: Span,
     mut known: u8,
+    encoding: Encoding,
     mut budget: Budget,
 ) -> Result<Answer, Error> {
     let mut cursor = view.cursor();
@@ -248,6 +249,9 @@ pub(crate) fn storage<S: Sink>(
     for account in accounts {
         let mut run = SlotRun::new(&mut sink, *account, budget.bytes_left_in_tree(), &budget);
         let Scanned { last, took_all } = run.add(&mut cursor, span, End::PastSpan)?;
+        if encoding == Encoding::Snap && last.is_none() && cursor.account(account)?.is_none() {
+            return Ok(S::with_capacity(None, 0).into_storage(Vec::new(), Vec::new()));
+        }
         let is_past_span = last.is_some_and(|key| key >= span.last);
         // No key can follow the last of all, so a tree that has it is whole.
         let cut = !took_all || (is_past_span && span.last != Span::ALL.last);

@@ -16,7 +16,7 @@ pub enum Error {
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// There is no room to write.
-    #[error("the disk is full")]
+    #[error("the disk is full, or a quota is reached")]
     Full,
     /// The disk cannot hold a heal beside a root that must stay.
     #[error("the disk has no room to heal beside block {}, which has blocks that this node confirmed", .0.block)]

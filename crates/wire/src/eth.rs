@@ -1,11 +1,14 @@
 //! As much of the eth protocol as makes an Ethereum client keep us as a snap/1 peer: a [`Status`],
-//! and an empty answer to every request for what we never hold. Access lists are asked for and sent as any
-//! other [`Request`](crate::Request) and [`Response`](crate::Response).
+//! a few [`Headers`], and an empty answer to every request for what we never hold. Access lists are asked
+//! for and sent as any other [`Request`](crate::Request) and [`Response`](crate::Response).
+
+mod headers;
 
 use alloy_primitives::{B128, B256};
 use alloy_rlp::{EMPTY_LIST_CODE, Encodable};
 use larkspur_chain::rlp::put_list;
 
+pub use self::headers::{Header, Headers};
 use crate::reader::Reader;
 use crate::{Malformed, Protocol, Raw};
 
@@ -19,15 +22,12 @@ const STATUS: u8 = 0x00;
 const GET_HEADERS: u8 = 0x03;
 const GET_BODIES: u8 = 0x05;
 const GET_TRANSACTIONS: u8 = 0x09;
-/// Only BNB Smart Chain has this. It follows the Status, and is answered by the same message.
+/// Only BNB Smart Chain has this. It follows the Status, and each side sends one.
 const UPGRADE_STATUS: u8 = 0x0b;
 const GET_RECEIPTS: u8 = 0x0f;
 pub(crate) const GET_ACCESS_LISTS: u8 = 0x12;
 pub(crate) const ACCESS_LISTS: u8 = 0x13;
 const GET_CELLS: u8 = 0x14;
-
-/// An [`UPGRADE_STATUS`] has one flag. A long one is not sent back.
-const MAX_UPGRADE_BYTES: usize = 16;
 
 /// How many message codes `version` has.
 pub fn messages(version: u64) -> u8 {
@@ -118,20 +118,30 @@ impl Status {
     }
 }
 
-/// The answer that says "I have none of these", if the eth message `raw` is a request.
-pub fn empty_answer(raw: &Raw, version: u64) -> Result<Option<Raw>, Malformed> {
+/// The answer to the eth message `raw`, if that is a request. Only the `held` headers make one that is not empty.
+pub fn answer(raw: &Raw, version: u64, held: &Headers) -> Result<Option<Raw>, Malformed> {
     let fields: &[u8] = match raw.code {
         // Since version 70 a flag comes first: is the last block incomplete?
         GET_RECEIPTS if version >= 70 => &[alloy_rlp::EMPTY_STRING_CODE, EMPTY_LIST_CODE],
-        GET_HEADERS | GET_BODIES | GET_TRANSACTIONS | GET_RECEIPTS => &[EMPTY_LIST_CODE],
+        GET_HEADERS => &[],
+        GET_BODIES | GET_TRANSACTIONS | GET_RECEIPTS => &[EMPTY_LIST_CODE],
         GET_CELLS => &[EMPTY_LIST_CODE; 2],
-        UPGRADE_STATUS if raw.payload.len() <= MAX_UPGRADE_BYTES => return Ok(Some(raw.clone())),
+        // Its one flag asks the peer to send us no transactions.
+        UPGRADE_STATUS => {
+            return Ok(Some(build(UPGRADE_STATUS, |out| put_list(out, |out| true.encode(out)))));
+        }
         _ => return Ok(None),
     };
-    let id: u64 = Reader::new(&raw.payload).list()?.item()?;
+    let mut request = Reader::new(&raw.payload).list()?;
+    let id: u64 = request.item()?;
     Ok(Some(build(raw.code + 1, |out| {
         id.encode(out);
         out.extend_from_slice(fields);
+        if raw.code == GET_HEADERS {
+            // A query that we cannot read names no header that we hold.
+            let found = held.find(&mut request).unwrap_or_default();
+            put_list(out, |out| found.iter().for_each(|it| out.extend_from_slice(&it.rlp)));
+        }
         if raw.code == GET_CELLS {
             // The mask of the cells that are sent.
             B128::ZERO.encode(out);
@@ -151,7 +161,8 @@ mod tests {
 
     fn answer(code: u8, version: u64) -> Option<(u8, Vec<u8>)> {
         let request = build(code, |out| 9u8.encode(out));
-        empty_answer(&request, version).unwrap().map(|raw| (raw.code, raw.payload.to_vec()))
+        let answer = super::answer(&request, version, &Headers::default());
+        answer.unwrap().map(|raw| (raw.code, raw.payload.to_vec()))
     }
 
     #[test]
@@ -177,6 +188,11 @@ mod tests {
         assert_eq!(answer(GET_HEADERS, 72), Some((0x04, vec![0xc2, 9, 0xc0])));
         assert_eq!(answer(GET_RECEIPTS, 69), Some((0x10, vec![0xc2, 9, 0xc0])));
         assert_eq!(answer(GET_RECEIPTS, 70), Some((0x10, vec![0xc3, 9, 0x80, 0xc0])));
+    }
+
+    #[test]
+    fn bnb_smart_chain_is_asked_to_send_no_transactions() {
+        assert_eq!(answer(UPGRADE_STATUS, 70), Some((UPGRADE_STATUS, vec![0xc2, 0xc1, 1])));
     }
 
     #[test]

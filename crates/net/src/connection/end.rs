@@ -23,6 +23,10 @@ pub(super) enum ConnectionError {
     OtherEthStatus,
     #[error("the peer timed out")]
     Timeout,
+    #[error("the peer timed out with a reply due, and none of its messages had filled a packet")]
+    OnlySmallPackets,
+    #[error("the peer is outside the allowed subnets")]
+    NotAllowed,
     #[error("messages took too much memory, and the peer's address held the most")]
     Evicted,
     #[error("the peer sent too much that we had not asked for")]
@@ -49,6 +53,8 @@ impl ConnectionError {
             Self::NoSnap => CloseReason::NoSnap,
             Self::OtherEthStatus => CloseReason::OtherEthStatus,
             Self::Timeout => CloseReason::TimedOut,
+            Self::OnlySmallPackets => CloseReason::OnlySmallPackets,
+            Self::NotAllowed => CloseReason::NotAllowed,
             Self::Refused(_) | Self::Evicted | Self::Overdrawn | Self::Closed => {
                 CloseReason::Dropped
             }
@@ -75,9 +81,11 @@ impl ConnectionError {
             Self::OtherNetwork | Self::NoSnap | Self::OtherEthStatus | Self::Overdrawn => {
                 DisconnectReason::USELESS_PEER
             }
-            Self::Timeout => DisconnectReason::TIMEOUT,
+            Self::Timeout | Self::OnlySmallPackets => DisconnectReason::TIMEOUT,
             Self::Evicted => DisconnectReason::TOO_MANY_PEERS,
-            Self::Socket(_) | Self::Left(_) | Self::Closed => DisconnectReason::REQUESTED,
+            Self::Socket(_) | Self::Left(_) | Self::NotAllowed | Self::Closed => {
+                DisconnectReason::REQUESTED
+            }
         }
     }
 }

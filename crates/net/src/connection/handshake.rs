@@ -44,6 +44,9 @@ pub(super) struct Established {
 }
 
 pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, ConnectionError> {
+    if !hub.config.allows(contact.addr.ip()) {
+        return Err(ConnectionError::NotAllowed);
+    }
     let budget = hub.budgets.open(Host::of(contact.addr.ip()));
     let traffic = Arc::<Traffic>::default();
     within_limits(hub, &budget, &traffic, async {

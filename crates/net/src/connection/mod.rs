@@ -39,6 +39,9 @@ const LINGER: Duration = Duration::from_secs(2);
 const HEADER_POLLS: usize = 100;
 const HEADER_POLL: Duration = Duration::from_millis(50);
 
+/// What Ethernet carries in one packet. A frame of more has shown that the path takes full packets.
+const FULL_PACKET_BYTES: usize = 1_500;
+
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
     hub.may_dial.wait().await;
@@ -81,13 +84,20 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
     hub.emit(Event::Connected { peer, info });
 
     let mut writing = pin!(write(writer, &handle));
-    let (end, may_write) = tokio::select! {
+    let (mut end, may_write) = tokio::select! {
         Err(end) = read(&hub, peer, &handle, &mut reader) => (end, true),
         () = keepalive::until_silent(&hub, peer, &handle) => (ConnectionError::Timeout, true),
         () = handle.budget.evicted() => (ConnectionError::Evicted, true),
         () = handle.outbox.closed() => (ConnectionError::Closed, true),
         written = &mut writing => (written.map_or_else(ConnectionError::from, |()| ConnectionError::Closed), false),
     };
+    let was_replying = handle.budget.max_reply_bytes() > 0;
+    if matches!(end, ConnectionError::Timeout)
+        && was_replying
+        && reader.largest_frame_bytes < FULL_PACKET_BYTES
+    {
+        end = ConnectionError::OnlySmallPackets;
+    }
     debug!(peer, addr = %handle.info.addr, %end, "disconnected");
     handle.outbox.close(end.disconnect_reason());
     if matches!(end, ConnectionError::Breach(_)) {
@@ -163,6 +173,8 @@ async fn read(
 ) -> Result<Infallible, ConnectionError> {
     let mut requests = RequestAllowance::new(hub.unearned_requests.meter(handle.budget.host()));
     let mut unasked = Unasked::default();
+    // Other clients push blocks and transactions, which may be as large as any message.
+    reader.takes_any_size = !handle.info.lark && handle.layout.version(Protocol::Eth).is_some();
     loop {
         let (frame, memory, reservation) = reader.frame().await?;
         let payload_bytes = frame.payload.len();
@@ -173,8 +185,10 @@ async fn read(
         let records = (frame.id == RECORDS && handle.info.lark).then(|| frame.payload.clone());
         let raw = handle.layout.raw(frame)?;
         let kind = classify(raw.as_ref(), handle);
-        // It was let in because a reply is awaited, but it is something else.
-        if kind != MessageKind::AwaitedReply && payload_bytes > hub.max_unrequested_bytes() {
+        let is_eth = raw.as_ref().is_some_and(|raw| raw.class() == Ok(Class::Eth));
+        let may_be_large = kind == MessageKind::AwaitedReply || (is_eth && reader.takes_any_size);
+        // It was let in as one of those, but it is something else.
+        if !may_be_large && payload_bytes > hub.max_unrequested_bytes() {
             return Err(Breach::Oversized.into());
         }
         handle.budget.charge_message(kind, bytes);
@@ -194,7 +208,7 @@ async fn read(
         })
         .map_err(|_| ConnectionError::Overdrawn)?;
         match (raw, records) {
-            (Some(raw), _) if raw.class() == Ok(Class::Eth) => answer_eth(&raw, handle)?,
+            (Some(raw), _) if is_eth => answer_eth(hub, &raw, handle)?,
             (Some(raw), _) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit: permit.keeping(reservation) });
@@ -243,10 +257,9 @@ fn classify(raw: Option<&Raw>, handle: &ConnectionHandle) -> MessageKind {
     }
 }
 
-/// We hold no Ethereum blocks or transactions, so every request for those gets an empty answer.
-fn answer_eth(raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
+fn answer_eth(hub: &Hub, raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
     if let Some(version) = handle.layout.version(Protocol::Eth)
-        && let Some(answer) = eth::empty_answer(raw, version)?
+        && let Some(answer) = eth::answer(raw, version, &hub.eth_headers.lock())?
     {
         handle.send(answer);
     }

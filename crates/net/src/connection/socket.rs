@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use larkspur_queue::Class;
-use larkspur_wire::Host;
+use larkspur_wire::{Host, MAX_MESSAGE_BYTES};
 use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, BufReader};
 use tokio::net::TcpStream;
@@ -54,7 +54,7 @@ pub(super) async fn dial(
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(Class::Control, initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
-    Ok((Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
+    Ok((Reader::new(source, opener, budget), Writer { sink, sealer }))
 }
 
 /// Does the RLPx handshake with a dialler, and returns the key that it claims.
@@ -69,7 +69,7 @@ pub(super) async fn accept(
     budget.pay_for_handshake().await;
     let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
     sink.write(Class::Control, &ack).await?;
-    Ok((remote, Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
+    Ok((remote, Reader::new(source, opener, budget), Writer { sink, sealer }))
 }
 
 fn split(
@@ -96,9 +96,23 @@ pub(super) struct Reader {
     source: Source,
     budget: Arc<PeerBudget>,
     pub(super) opener: Opener,
+    /// Whether a frame that is no reply may be as large as the protocol allows.
+    pub(super) takes_any_size: bool,
+    /// The largest that has arrived whole.
+    pub(super) largest_frame_bytes: usize,
 }
 
 impl Reader {
+    fn new(source: Source, opener: Opener, budget: &Arc<PeerBudget>) -> Self {
+        Self {
+            source,
+            opener,
+            budget: budget.clone(),
+            takes_any_size: false,
+            largest_frame_bytes: 0,
+        }
+    }
+
     /// The next message, the charge for its memory, and its reservation if it is large. A Disconnect ends the connection.
     pub(super) async fn frame(
         &mut self,
@@ -107,7 +121,10 @@ impl Reader {
         let traffic = self.traffic();
         traffic.pause_for(budget.pace()).await;
         let head = self.source.read(self.opener.wants()).await?;
-        self.opener.limit(budget.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
+        self.opener.limit(match self.takes_any_size {
+            true => MAX_MESSAGE_BYTES,
+            false => budget.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()),
+        });
         self.opener.feed(head)?;
 
         let mut body = Vec::new();
@@ -122,6 +139,7 @@ impl Reader {
             self.source.fill(&mut body, room).await?;
         }
         traffic.on_frame_ended();
+        self.largest_frame_bytes = self.largest_frame_bytes.max(body_bytes);
         // Decompressing allocates before it is charged. Waiting again means that the limit is passed
         // by at most one message for each thread, however many bodies end at once.
         traffic.pause_for(budget.memory_within_limit()).await;

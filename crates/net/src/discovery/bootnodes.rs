@@ -14,10 +14,10 @@ use crate::discv5::Recipient;
 use crate::identity::{Contact, node_id};
 use crate::node_url::{Enode, NodeUrl};
 
-/// Where a bootnode that was given as an enode URL is now.
+/// Where a node that was given as an enode URL is now.
 pub(super) struct Located {
     pub(super) contact: Contact,
-    discovery_port: u16,
+    pub(super) discovery_port: u16,
 }
 
 impl Located {

@@ -4,7 +4,7 @@
 //!
 //! | about others | |
 //! |---|---|
-//! | `bootnodes` | where to start |
+//! | `bootnodes`, `static_peers` | where to start |
 //! | `crawl`, `schedule` | whom to ask for nodes, and when |
 //! | `sample`, `directory` | asking for servers and fellow joiners by subnet, and whom we name in answer |
 //! | `first_dials` | when the peer manager may hear of them |
@@ -40,6 +40,7 @@ mod scope;
 mod service;
 mod socket_filter;
 mod sockets;
+mod static_peers;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -55,10 +56,11 @@ pub use self::exchange::RecordList;
 pub(crate) use self::exchange::referral;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
+use self::record::Families;
 pub use self::record::record;
-use self::record::{Families, Node, Source};
 use self::service::Service;
 use self::sockets::Sockets;
+use self::static_peers::StaticPeers;
 use self::table::Table;
 use crate::bind::UdpSockets;
 use crate::config::Error;
@@ -69,6 +71,7 @@ use crate::node_url::NodeUrl;
 #[derive(Clone)]
 pub(crate) struct Discovery {
     local: Arc<Mutex<Snapshot>>,
+    pub(crate) static_peers: Arc<StaticPeers>,
 }
 
 impl Discovery {
@@ -79,7 +82,10 @@ impl Discovery {
         exchanges: UnboundedReceiver<Received>,
     ) -> Result<Self, Error> {
         let config = &hub.config;
-        let urls = parse_all(&config.bootnodes)?;
+        let mut urls = parse_all(&config.bootnodes)?;
+        if !config.discovers {
+            urls.clear();
+        }
         let bootnode_ips: Vec<_> = urls.iter().flat_map(NodeUrl::ips).collect();
         let mut address = OwnAddress::new(config.advertise.unwrap_or(config.listen), &bootnode_ips);
         if config.map_port && config.advertise.is_none() {
@@ -90,15 +96,16 @@ impl Discovery {
         let recommend_only = config.recommend_only.as_deref().map(parse_all).transpose()?;
         let recommend_only =
             recommend_only.map(|urls| Bootnodes::new(urls, families).records().to_vec());
+        let (static_peers, located) = StaticPeers::new(hub.clone(), families);
         for url in parse_all(&config.static_peers)? {
-            keep_static_peer(hub, url, families)?;
+            static_peers.add(url)?;
         }
 
         let local = LocalNode::new(hub, address);
         let table = Table::new(local.snapshot().record.node_id(), recommend_only);
         let service = Service::new(hub.clone(), families, local, bootnodes, table);
-        let discovery = Self { local: service.published() };
-        tokio::spawn(service.run(Sockets::new(sockets), exchanges));
+        let discovery = Self { local: service.published(), static_peers };
+        tokio::spawn(service.run(Sockets::new(sockets), exchanges, located));
         Ok(discovery)
     }
 
@@ -121,22 +128,4 @@ fn choose_families(sockets: &mut UdpSockets, address: &OwnAddress) -> Families {
 
 fn parse_all(texts: &[String]) -> Result<Vec<NodeUrl>, Error> {
     texts.iter().map(|text| text.parse()).collect()
-}
-
-fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: Families) -> Result<(), Error> {
-    let listen = hub.config.listen;
-    let hub = hub.clone();
-    let add = move |contact| hub.update(|manager, _| manager.add_static(contact));
-    match url {
-        NodeUrl::Record(record) => {
-            let text = record.to_base64();
-            let contact = Node::new(record, Source::Operator, families).contact();
-            add(contact.ok_or(Error::RecordWithoutAddress(text))?);
-        }
-        NodeUrl::Enode(enode) => match enode.contact() {
-            Some(contact) => add(contact),
-            None => drop(tokio::spawn(async move { enode.watch(listen, add).await })),
-        },
-    }
-    Ok(())
 }

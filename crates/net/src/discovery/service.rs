@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
@@ -50,6 +50,8 @@ const TURN: Duration = Duration::from_millis(2);
 enum Purpose {
     /// For the node's own record.
     Record(Recipient),
+    /// The same, of a static peer. If no answer comes it is not asked by TCP: it may be behind a tunnel on purpose.
+    StaticRecord(Recipient),
     /// For other nodes, by FINDNODE or by a sample.
     Query(Queryable),
     /// For a page of the first subnets.
@@ -107,6 +109,9 @@ impl Service {
             service.hub.note(|manager, _| manager.add_bootnode(id.raw().into()));
         }
         for node in service.bootnodes.records().to_vec() {
+            if let Some(contact) = node.contact() {
+                service.hub.note_if_clone(contact);
+            }
             // A record in the network file is too old for its hint to mean anything.
             service.offer(node.discovered().map(|it| Discovered { holds_state: true, ..it }));
             service.learn(&node);
@@ -128,6 +133,7 @@ impl Service {
         mut self,
         mut sockets: Sockets,
         mut exchanges: UnboundedReceiver<Received>,
+        mut static_peers: Receiver<Located>,
     ) {
         let mut pace = PacketBudget::start(sockets.all());
         let mut located = self.bootnodes.locate(self.hub.config.listen);
@@ -145,7 +151,9 @@ impl Service {
                 }
                 (sender, packet) = async { pace.wait().await; sockets.receive().await } => {
                     let began = thread_time();
-                    if !self.protocol.receive(self.now(), sender, &packet) {
+                    if !hub.config.allows(sender.ip()) {
+                        unasked_since = Some(began);
+                    } else if !self.protocol.receive(self.now(), sender, &packet) {
                         unasked_since = Some(began);
                         self.local.on_unasked_packet(self.now(), sender);
                     }
@@ -155,6 +163,7 @@ impl Service {
                 }
                 Some(outside) = mappings.recv() => self.local.on_mapped(self.now(), outside),
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
+                Some(peer) = static_peers.recv() => self.ask_for_record(&peer, Purpose::StaticRecord),
                 Some(received) = exchanges.recv() => self.on_exchange(received),
             }
             self.step(&sockets);
@@ -185,7 +194,9 @@ impl Service {
             self.send_burst();
         }
         while let Some((to, packet)) = self.protocol.poll_packet() {
-            sockets.send(to, &packet);
+            if self.hub.config.allows(to.ip()) {
+                sockets.send(to, &packet);
+            }
         }
     }
 
@@ -265,20 +276,31 @@ impl Service {
 
     fn on_located(&mut self, bootnode: &Located) {
         self.hub.update(|manager, now| manager.on_located(now, bootnode.contact));
-        if !self.crawl.is_alive(bootnode.id())
-            && let Some(target) = bootnode.target()
+        self.hub.note_if_clone(bootnode.contact);
+        self.ask_for_record(bootnode, Purpose::Record);
+    }
+
+    fn ask_for_record(&mut self, node: &Located, purpose: fn(Recipient) -> Purpose) {
+        if !self.crawl.is_alive(node.id())
+            && let Some(target) = node.target()
         {
-            let purpose = Purpose::Record(target);
-            self.protocol.request(self.now(), target, Request::FindNode(vec![0]), purpose);
+            self.protocol.request(self.now(), target, Request::FindNode(vec![0]), purpose(target));
         }
     }
 
     fn node(&self, record: Enr, source: Source) -> Node {
-        Node::new(record, source, self.families)
+        let is_barred = record.ip4().is_some_and(|ip| !self.hub.config.allows(ip.into()));
+        match self.families {
+            Families::Both if is_barred => Node::new(record, source, Families::Ipv6),
+            families => Node::new(record, source, families),
+        }
     }
 
     /// A node of another chain is not dialled, but it is queried: it may list nodes of ours.
     fn learn(&mut self, node: &Node) {
+        if node.queryable().is_some_and(|it| !self.hub.config.allows(it.addr().ip())) {
+            return;
+        }
         if self.crawl.is_bootnode(node.id()) || self.first_dials.admits(node) {
             self.offer_if_on_our_chain(node);
         }
@@ -297,7 +319,11 @@ impl Service {
 
     /// Tells the peer manager of a node that it may dial.
     fn offer(&self, discovered: Option<Discovered>) {
-        if let Some(discovered) = discovered {
+        let config = &self.hub.config;
+        if let Some(discovered) = discovered
+            && config.discovers
+            && config.allows(discovered.contact.addr.ip())
+        {
             self.hub.update(|manager, now| manager.on_discovered(now, discovered));
         }
     }

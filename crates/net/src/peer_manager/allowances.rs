@@ -39,6 +39,16 @@ impl PeerManager {
         }
     }
 
+    /// Notes a new Ethereum block of `bytes`. Every peer may push it, and as much again in transactions.
+    pub fn report_eth_block(&mut self, now: Duration, bytes: u64) {
+        let Some(baseline) = self.baseline() else { return };
+        for peer in self.table.peers() {
+            if let Some(connection) = self.table.connection_mut(peer) {
+                connection.allowance.grant(2.0 * bytes as f64, baseline, now);
+            }
+        }
+    }
+
     /// Charges `peer` for bytes that we did not ask for. An error means that it has lost its slot.
     pub fn on_unasked(
         &mut self,

@@ -147,6 +147,14 @@ impl PeerManager {
         }
     }
 
+    /// Disconnects node `id`. It is dialled again only if discovery finds it anew.
+    pub fn remove_static(&mut self, now: Duration, id: NodeId) {
+        if let Some(connection) = self.table.entry(now, id).connection() {
+            self.disconnect(now, connection.peer, DisconnectReason::REQUESTED);
+        }
+        self.table.entry(now, id).unset_static();
+    }
+
     /// Names a node that is never forgotten, and is tried again when we have long needed peers.
     pub fn add_bootnode(&mut self, id: NodeId) {
         self.table.entry(Duration::ZERO, id).set_bootnode();

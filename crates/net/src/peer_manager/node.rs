@@ -183,6 +183,13 @@ impl Node {
         self.move_to(Pool::Static);
     }
 
+    /// Forgets where it is, too.
+    pub(super) fn unset_static(&mut self) {
+        self.is_static = false;
+        self.contact = None;
+        self.record = None;
+    }
+
     pub(super) fn set_bootnode(&mut self) {
         self.is_bootnode = true;
     }

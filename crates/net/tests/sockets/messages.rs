@@ -96,6 +96,30 @@ fn an_eth_status_with_a_total_difficulty_is_taken_and_one_of_an_unknown_form_is_
 }
 
 #[test]
+fn a_joiner_keeps_another_client_that_pushes_the_chains_blocks_at_any_size() {
+    let burst_bytes = MAX_MESSAGE_BYTES + 9_999;
+    let unasked = Some(Baseline { burst_bytes, ..Baseline::LEAST });
+    let node = Node::start(Config { eth: Some(ETH), unasked, max_gossip_bytes: 9_999, ..config() });
+    let _useful = Client::in_subnet(1, &node);
+    node.network.report_peer(node.connected().0, Reputation::Useful);
+    let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
+    client.raw();
+    client.send_raw(&ETH.encode(72));
+    node.connected();
+
+    let message =
+        |code, payload: Vec<u8>| Raw { protocol: Protocol::Eth, code, payload: payload.into() };
+    for bytes in [MAX_MESSAGE_BYTES, 4_000_000, MAX_MESSAGE_BYTES, 30_000] {
+        client.send_raw(&message(7, vec![0; bytes]));
+        client.send_raw(&message(5, vec![0xc2, 9, 0xc0]));
+        assert_eq!(client.raw(), message(6, vec![0xc2, 9, 0xc0]));
+        node.network.report_eth_block(bytes as u64);
+    }
+    client.send_raw(&reply(1, 10_000));
+    assert_eq!(client.disconnect_reason(), DisconnectReason::PROTOCOL_BREACH);
+}
+
+#[test]
 fn eth_messages_draw_on_the_allowance_too() {
     let node = Node::start(Config { eth: Some(ETH), unasked: Some(Baseline::LEAST), ..config() });
     let _useful = Client::in_subnet(1, &node);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_gateway::{BlockRef, Tag, Upstream};
-use larkspur_net::Contact;
+use larkspur_net::{Contact, NetworkHandle};
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
 use tokio::sync::watch;
@@ -266,6 +266,10 @@ impl Backend for Node {
         let validators = self.shared.chain.validators();
         let trusted = headers.into_iter().flat_map(|it| validators.verify(it, Now::unix_ms()));
         self.shared.tell(Event::Links(trusted.map(|header| *header).collect()));
+    }
+
+    fn net_for_operator(&self, token: B256) -> Option<&NetworkHandle> {
+        self.tickets.is_admin_token(token).then_some(&self.net)
     }
 
     fn go_on_ticket(&self) -> Option<B64> {

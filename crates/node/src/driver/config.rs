@@ -7,7 +7,7 @@ use larkspur_chain::Network;
 use larkspur_net::{NodeId, NodeUrl, node_id};
 use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
-use larkspur_wire::{Baseline, MAX_UNASKED_BYTES};
+use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, MAX_UNASKED_BYTES};
 use secp256k1::SecretKey;
 
 use super::eth_status;
@@ -48,13 +48,14 @@ const OLD_BLOCKS_DIVISOR: u64 = 32;
 /// One write lies in one file of the log, which has less than 4 GiB.
 const MAX_WRITE_BYTES: u64 = 1 << 30;
 
-/// go-ethereum announces transactions in up to 230 kB.
-const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
+/// Other clients ask a joiner for state too, and do not keep to lark's limit on requests.
+const MAX_FOREIGN_REQUEST_BYTES: usize = 256 << 10;
 
-/// What go-ethereum may send unasked. It announces its whole pool on connecting, and
-/// then about 100 bytes for each new transaction: this is several times Ethereum's 15 a second.
+/// What other clients may send unasked, beyond their share of each new block. go-ethereum announces its pool in 500 kB
+/// on connecting, and a pushed block comes before we have heard of it. After that they send about 100 bytes for each
+/// new transaction: this is several times Ethereum's 15 a second.
 const ETH_GOSSIP: Baseline =
-    Baseline { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_per_second: 6_000 };
+    Baseline { burst_bytes: MAX_MESSAGE_BYTES + (512 << 10), bytes_per_second: 6_000 };
 
 /// After the disk was full, the node goes on once it has room for a whole checkpoint.
 const ROOM_BYTES: u64 = 128 << 20;
@@ -144,13 +145,15 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         max_peers: settings.peer_slots(),
         descriptors: Descriptors::of_process().peers,
         map_port: settings.map_port,
+        discovers: !settings.nodiscover,
+        allowed_subnets: settings.netrestrict.clone(),
         bootnodes: network.bootnodes.clone(),
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
         download_rate: settings.download_rate,
         upload_rate: settings.serving_rate,
         memory_bytes: share(settings, MESSAGES_DIVISOR) as usize,
         max_unrequested_bytes: larkspur_queue::MAX_REQUEST_BYTES,
-        max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_UNASKED_BYTES },
+        max_gossip_bytes: if speaks_eth { MAX_FOREIGN_REQUEST_BYTES } else { MAX_UNASKED_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Baseline::LEAST }),
         eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its

@@ -1,13 +1,17 @@
-//! The Status that the eth handshake sends, from the network file and, for what that leaves out, the root source.
+//! What Ethereum peers are told: the Status of the eth handshake, from the network file and, for what that leaves out, the
+//! root source; and the headers that they may ask for.
 
 use std::time::Duration;
 use std::{io, thread};
 
+use alloy_primitives::U64;
 use crossbeam_channel::{RecvTimeoutError, Sender, bounded};
-use larkspur_chain::{EthChain, Network};
-use larkspur_gateway::{Description, SourceError};
+use larkspur_chain::{EthChain, Network, TrustedHeader};
+use larkspur_gateway::{Description, SourceError, encoded_header};
 use larkspur_net::NetworkHandle as Net;
 use larkspur_wire::eth;
+use serde::Deserialize;
+use serde_json::Value;
 
 use crate::{Forks, RootSources};
 
@@ -28,6 +32,22 @@ pub(super) fn of(chain: &EthChain, network_id: u64) -> eth::Status {
     eth::Status { network, genesis, fork_hash, fork_next, earliest, latest, latest_hash }
 }
 
+/// Has `net` serve the new headers of `branch`, and lets peers push their blocks.
+pub(super) fn announce(net: &Net, branch: &[TrustedHeader]) {
+    for header in branch {
+        let block = header.source_json().and_then(|json| serde_json::from_slice(&json).ok());
+        let block: Value = block.unwrap_or_default();
+        // Blobs travel with a pushed block, and cost one gas for each byte.
+        for field in ["size", "blobGasUsed"] {
+            net.report_eth_block(U64::deserialize(&block[field]).unwrap_or_default().to());
+        }
+        if let Some(rlp) = encoded_header(&block) {
+            let served = eth::Header { number: header.number, hash: header.hash(), rlp };
+            net.change_eth_headers(|held| held.push(served, header.parent));
+        }
+    }
+}
+
 /// Asks the source in use for the Status after each message on the channel that is returned, and lets `net`
 /// dial once it has asked. This has a thread of its own, so that its calls delay no head.
 pub(super) fn keep_current(
@@ -39,7 +59,15 @@ pub(super) fn keep_current(
     let (sender, new_heads) = bounded(1);
     let (from_file, chain_id) = (network.eth, network.id);
     let fixed = Description::of(network);
-    let mut told = Told { sources, forks, from_file, chain_id, description: fixed.clone(), fixed };
+    let mut told = Told {
+        sources,
+        forks,
+        from_file,
+        chain_id,
+        description: fixed.clone(),
+        fixed,
+        has_asked_for_header: false,
+    };
     let run = move || {
         let mut failures = 0;
         while new_heads.recv().is_ok() {
@@ -48,7 +76,14 @@ pub(super) fn keep_current(
             loop {
                 let asked = told.ask(&mut is_due, is_doubted);
                 if let Some(chain) = told.chain() {
-                    net.set_eth(of(&chain, chain_id));
+                    let status = of(&chain, chain_id);
+                    let (number, hash) = (status.latest, status.latest_hash);
+                    if let Some(rlp) = told.description.header_of(hash) {
+                        net.change_eth_headers(|it| {
+                            it.set_named(eth::Header { number, hash, rlp })
+                        });
+                    }
+                    net.set_eth(status);
                 }
                 let is_unanswered =
                     matches!(asked, Err(SourceError::Unreachable(_) | SourceError::TimedOut(_)));
@@ -75,6 +110,8 @@ struct Told {
     /// What no source can change.
     fixed: Description,
     description: Description,
+    /// Whether the source has said if it has the header that the Status names.
+    has_asked_for_header: bool,
 }
 
 impl Told {
@@ -91,6 +128,7 @@ impl Told {
                 if !new.config.is_null() {
                     next.config = new.config;
                 }
+                next.header = new.header.or(next.header);
                 let is_kept = !is_doubted || known.chain().is_none();
                 next.genesis = new.genesis.or(known.genesis.filter(|_| is_kept));
                 next.network_id = new.network_id.or(known.network_id.filter(|_| is_kept));
@@ -101,9 +139,27 @@ impl Told {
         let completed = next.complete(source);
         next.genesis = next.genesis.or(known.genesis);
         next.network_id = next.network_id.or(known.network_id);
-        *self.forks.description.lock() = Some(next.clone());
         *known = next;
+        let completed = completed.and_then(|()| self.ask_for_header(is_doubted));
+        *self.forks.description.lock() = Some(self.description.clone());
         completed
+    }
+
+    /// A source that has pruned that header is asked again only while the Status is doubted.
+    fn ask_for_header(&mut self, is_doubted: bool) -> Result<(), SourceError> {
+        let Some(status) = self.chain().map(|it| of(&it, self.chain_id)) else { return Ok(()) };
+        let is_missing = self.description.header_of(status.latest_hash).is_none();
+        if is_missing && (is_doubted || !self.has_asked_for_header) {
+            match self.description.ask_header(self.sources.in_use(), status.latest) {
+                Ok(_)
+                | Err(
+                    SourceError::Lacks(_) | SourceError::NoMethod(..) | SourceError::Refused(..),
+                ) => {}
+                Err(failure) => return Err(failure),
+            }
+            self.has_asked_for_header = true;
+        }
+        Ok(())
     }
 
     /// The file's fork id is out of date after the next fork, so the source's goes first.

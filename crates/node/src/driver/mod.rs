@@ -143,7 +143,10 @@ impl Node {
         let addr = settings.listen;
         // Port 0 is never taken. The sockets are bound for good once the store is open.
         if addr.port() != 0 {
-            let bound = TcpListener::bind(addr).and_then(|_| UdpSocket::bind(addr));
+            let mut bound = TcpListener::bind(addr).map(drop);
+            if !settings.nodiscover {
+                bound = bound.and_then(|()| UdpSocket::bind(addr).map(drop));
+            }
             bound.map_err(|source| larkspur_net::Error::Listen { addr, source })?;
         }
         Ok(())
@@ -179,6 +182,10 @@ impl Node {
         let freshness = Freshness(config.max_age());
         let engine = Engine::with_validators(history, config);
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
+        if !datadir.state().exists() {
+            // It is of a join whose store has been deleted.
+            std::fs::remove_file(datadir.pace()).ok();
+        }
         let start = || {
             Supervisor::start(config::folder(&datadir, &network, &settings), shared.store.clone())
         };
@@ -211,7 +218,7 @@ impl Node {
             shared,
             server,
             trust: Arc::new(trust),
-            tickets: Tickets::new(key.public_key()),
+            tickets: Tickets::new(&key),
             first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };

@@ -65,7 +65,10 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         _ if shared.own_delay.lock().unserved(&report) > UNSERVED
             && report.undurable_bytes == 0 =>
         {
-            Reason::NotServed
+            match net.close_reasons().first() {
+                Some((CloseReason::OnlySmallPackets, _)) => Reason::LargeRepliesLost,
+                _ => Reason::NotServed,
+            }
         }
         Phase::Download => Reason::Downloading,
         Phase::Heal => Reason::Healing,
@@ -139,7 +142,15 @@ fn without_peers(
             Reason::DroppedByPeers(close_reasons)
         }
         (
-            Some(CloseReason::Unreachable(_) | CloseReason::TimedOut | CloseReason::Dropped) | None,
+            Some(
+                CloseReason::Unreachable(_)
+                | CloseReason::TimedOut
+                | CloseReason::OnlySmallPackets
+                | CloseReason::NotAllowed
+                | CloseReason::OwnKey
+                | CloseReason::Dropped,
+            )
+            | None,
             _,
         ) => Reason::NoPeers(close_reasons),
     }

@@ -14,6 +14,7 @@ const JOINED_PER_BYTE: f64 = 1.2;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Disk {
     pub free_bytes: Option<u64>,
+    pub lacks_inodes: bool,
     /// It is remembered while the store is closed, which is when the disk is full.
     pub store: Option<DiskUse>,
 }
@@ -27,6 +28,21 @@ impl Disk {
         let limit_bytes = store.limit_bytes.max(Options::default().disk_limit_bytes(flat_bytes));
         let needed_bytes = limit_bytes.saturating_sub(store.bytes).saturating_add(SPARE_BYTES);
         free_bytes.checked_signed_diff(needed_bytes)
+    }
+
+    /// What to do if writes find no room, and free bytes are not what the disk lacks.
+    pub(super) fn why_full(&self) -> Option<String> {
+        let free = units::size(self.free_bytes?);
+        let remedy = if self.lacks_inodes {
+            "no inodes (df -i). Delete some files there"
+        } else if self.free_bytes? > 2 * SPARE_BYTES {
+            "refuses writes, as under a quota. Raise the quota of the data folder or of its user"
+        } else {
+            return None;
+        };
+        Some(format!(
+            "The data folder's disk has {free} free, but {remedy}. Nothing is lost, and the node goes on by itself."
+        ))
     }
 
     /// What a person can do for a store that damage has set back.
@@ -94,6 +110,7 @@ mod tests {
         let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes.unwrap_or(0));
         Disk {
             free_bytes: Some(free_bytes),
+            lacks_inodes: false,
             store: Some(DiskUse { bytes, limit_bytes, ..DiskUse::default() }),
         }
     }
@@ -110,11 +127,23 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_that_refuses_writes_with_room_to_spare_is_said_to_have_a_quota_or_no_inodes() {
+        let why = |free_bytes, lacks_inodes| {
+            Disk { free_bytes: Some(free_bytes), lacks_inodes, store: None }.why_full()
+        };
+        assert!(
+            why(GB, false).unwrap().contains("1.0 GB free, but refuses writes, as under a quota")
+        );
+        assert!(why(GB, true).unwrap().contains("no inodes"));
+        assert_eq!(why(SPARE_BYTES, false), None);
+    }
+
+    #[test]
     fn a_store_that_passes_its_limit_to_keep_a_root_says_which() {
         let progress = Progress { phase: Phase::Heal, ..Progress::default() };
         let store =
             Some(DiskUse { bytes: 2 * GB, limit_bytes: GB, kept_root: Some(7), lost_root: None });
-        let warning = Disk { free_bytes: Some(GB), store }.warning(&progress);
+        let warning = Disk { free_bytes: Some(GB), store, ..Disk::default() }.warning(&progress);
         assert!(warning.unwrap().contains("keeps block 7 whole"));
     }
 

@@ -25,7 +25,7 @@ use self::history::{History, Point};
 pub use self::limit::Limit;
 use self::limit::{Gauge, Sample};
 pub use self::report::{Report, State};
-use crate::{Backend, DataDir, Settings, Status};
+use crate::{Backend, DataDir, Reason, Settings, Status};
 
 /// How often the counters are read: as often as a person looks.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -78,12 +78,13 @@ impl Monitor {
         let limit = watch.gauge.limit().filter(|_| status.reason.is_fetching());
         let heal_gaining = watch.forecast.gaining(&status);
         let not_gaining = watch.gain.advice(&status, limit);
+        let why_full = watch.disk.why_full().filter(|_| status.reason == Reason::DiskFull);
         let has_end = not_gaining.is_none();
         Report {
             state: if status.synced() { State::Synced } else { State::Syncing },
             reason: status.reason.to_string(),
             reason_code: status.reason.code().to_owned(),
-            advice: status.reason.advice().map(str::to_owned).or(not_gaining),
+            advice: why_full.or(status.reason.advice().map(str::to_owned)).or(not_gaining),
             warnings: warnings(&status, &watch.disk, heal_gaining),
             progress: watch.forecast.done(&status),
             seconds_left: watch.forecast.seconds_left(&status).filter(|_| has_end),
@@ -138,11 +139,14 @@ impl Monitor {
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut JoinRates) {
-        let free_bytes = datadir.free_bytes();
+        let disk = datadir.disk();
+        let free_bytes = disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize));
+        // A file system that makes inodes as it needs them says that it has none.
+        let lacks_inodes = disk.is_some_and(|it| it.f_files > 0 && it.f_favail == 0);
         let store = self.node.reader().and_then(|reader| reader.disk_use());
         let pace = {
             let mut watch = self.watch.lock();
-            watch.disk = Disk { free_bytes, store: store.or(watch.disk.store) };
+            watch.disk = Disk { free_bytes, lacks_inodes, store: store.or(watch.disk.store) };
             watch.forecast.pace()
         };
         // The pace is a convenience: if it is lost, it is measured again within seconds.

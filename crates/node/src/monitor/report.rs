@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Limit;
-use crate::{Reason, Status, units};
+use crate::{Phase, Reason, Status, units};
 
 /// Whether a node answers reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +68,13 @@ impl Report {
     pub fn headline(&self) -> String {
         if let (State::Synced, Some(number)) = (self.state, self.status.number) {
             return format!("synced at block {number}, {}", self.peers());
+        }
+        // A node that has all of a state has no join to be part of the way through.
+        if let (Phase::Follow, Some(number)) = (self.status.progress.phase, self.status.number) {
+            return format!("not synced, at block {number}: {}", self.reason);
+        }
+        if self.reason_code == Reason::Starting.code() {
+            return self.reason.clone();
         }
         format!("{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)
     }

@@ -58,6 +58,28 @@ fn status_finds_a_node_that_started_on_a_full_disk() {
 }
 
 #[test]
+fn a_node_whose_disk_has_room_but_no_inodes_says_so() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("key enode --datadir disk/data --at localhost:1");
+    (0..).find(|name| File::create(place.path(&format!("disk/{name}"))).is_err());
+    let node = place.start(&format!("{RUN} --datadir disk/data"));
+    node.wait_until("the inodes", |it| {
+        it["advice"].as_str().is_some_and(|it| it.contains("no inodes"))
+    });
+}
+
+#[test]
+fn a_restore_that_does_not_fit_leaves_nothing() {
+    let (place, stream) = crate::streams::with_stream();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    fs::write(place.path("stream"), stream).unwrap();
+    fill_disk(&place);
+    place.refuses("restore --from stream --datadir disk/copy", 1, &["No space left"]);
+    assert!(!place.path("disk/copy").exists());
+}
+
+#[test]
 fn a_store_that_is_closed_is_not_said_to_be_empty() {
     let place = Place::new();
     let Some(_disk) = SmallDisk::mount(&place) else { return skip() };

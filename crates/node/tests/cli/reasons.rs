@@ -1,7 +1,9 @@
 //! A node that is stuck says what really happened.
 
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, OnceLock};
-use std::thread::sleep;
+use std::thread::{sleep, spawn};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, Bytes, U256, keccak256};
@@ -19,13 +21,13 @@ use crate::harness::{PATIENCE, Place, Running};
 use crate::{RUN, common};
 
 /// Waits for the reason `code`, with `words` in its text.
-fn says(node: &Running, code: &str, words: &str) -> Value {
+pub(crate) fn says(node: &Running, code: &str, words: &str) -> Value {
     let has_words = |status: &Value| status["reason"].as_str().unwrap().contains(words);
     node.wait_until(words, |status| status["reason_code"] == code && has_words(status))
 }
 
 /// A synced node in the folder `peer`, and its enode URL.
-fn synced_peer(place: &Place) -> (Running, String) {
+pub(crate) fn synced_peer(place: &Place) -> (Running, String) {
     common::genesis(&place.path("peer/state"));
     let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
     let peer = place.start(&format!("{RUN} --datadir peer"));
@@ -71,6 +73,28 @@ fn a_peer_with_another_key_than_its_url_names_is_said_to_hang_up() {
     let wrong = Contact::new(random_key().public_key(), enode.parse::<Contact>().unwrap().addr);
     let node = place.start(&format!("{RUN} --peer {wrong}"));
     says(&node, "dropped_by_peers", "hung up during the handshake");
+}
+
+#[test]
+fn a_path_that_loses_large_replies_is_suspected_of_its_mtu() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    let peer: Contact = enode.parse().unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let by_relay = Contact::new(peer.key, relay.local_addr().unwrap());
+    // TCP delivers nothing that comes after a packet which is lost. The greetings are under this, and a range is not.
+    let pass_start = move |near: TcpStream| {
+        let far = TcpStream::connect(peer.addr)?;
+        let (mut from, mut to) = (near.try_clone()?, far.try_clone()?);
+        spawn(move || io::copy(&mut from, &mut to).and(to.shutdown(Shutdown::Both)));
+        io::copy(&mut (&far).take(3_000), &mut &near)
+    };
+    spawn(move || {
+        relay.incoming().flatten().for_each(|near| drop(spawn(move || pass_start(near))))
+    });
+    let node = place.start(&format!("{RUN} --peer {by_relay}"));
+    let status = says(&node, "not_served", "no large reply arrives");
+    assert!(status["advice"].as_str().unwrap().contains("MTU"));
 }
 
 #[test]

@@ -112,11 +112,28 @@ fn an_empty_tail_of_storage_has_a_proof_and_so_is_no_refusal() {
 }
 
 #[test]
-fn an_account_that_is_missing_or_has_no_slots_keeps_its_place_in_the_answer() {
+fn an_account_that_has_no_slots_keeps_its_place_in_the_answer() {
+    let world = World::new(&[3, 0, 4]);
+    assert_eq!(world.storage(&world.keys, Span::ALL, ROOMY), (vec![3, 0, 4], false));
+    assert_eq!(world.storage(&world.keys[1..], Span::only(world.keys[0]), ROOMY), (vec![0], false));
+}
+
+#[test]
+fn a_missing_account_keeps_its_place_in_a_packed_answer_and_makes_a_snap_answer_empty() {
     let world = World::new(&[3, 0, 4]);
     let asked = [world.keys[0], next(world.keys[0]), world.keys[1], world.keys[2]];
-    assert_eq!(world.storage(&asked, Span::ALL, ROOMY), (vec![3, 0, 0, 4], false));
-    assert_eq!(world.storage(&asked[1..], Span::only(asked[0]), ROOMY), (vec![0], false));
+    let cases =
+        [(&asked[..], Span::ALL, vec![3, 0, 0, 4]), (&asked[1..], Span::only(asked[0]), vec![0])];
+    for (accounts, span, expected) in cases {
+        let (root, accounts) = (world.root(), accounts.to_vec());
+        let request = Request::GetStorageRanges { root, accounts, span, bytes: ROOMY, known: 0 };
+        assert_eq!(world.ask(&request, Encoding::Snap), Response::refusal(&request));
+        let Response::StorageRanges { counts, proof, .. } = world.ask(&request, Encoding::Packed)
+        else {
+            panic!("another kind of answer")
+        };
+        assert_eq!((counts, proof), (expected, Vec::new()));
+    }
 }
 
 #[test]

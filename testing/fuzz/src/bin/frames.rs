@@ -79,7 +79,7 @@ fn read(frame: Frame, ours: &Hello) {
     let Ok(Some(raw)) = layout.raw(frame) else { return };
     assert_eq!(layout.id(&raw), Some(id));
     for version in eth::VERSIONS {
-        let _ = eth::empty_answer(&raw, version);
+        let _ = eth::answer(&raw, version, &eth::Headers::default());
         if let Ok(status) = eth::Status::decode(&raw) {
             assert_eq!(eth::Status::decode(&status.encode(version)), Ok(status));
         }

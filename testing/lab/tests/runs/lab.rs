@@ -30,7 +30,7 @@ pub(crate) fn room() -> MutexGuard<'static, ()> {
 }
 
 pub(crate) fn scenario(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../scenarios/short/{name}.toml"))
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/short/{name}.toml"))
 }
 
 /// The lab's command line, to be run in `folder`, which is also where its temporary files go.

@@ -21,6 +21,9 @@ use crate::identity::{key_of_record, node_id};
 
 impl Service {
     pub(super) fn on_exchange(&mut self, received: Received) {
+        if !self.hub.config.discovers {
+            return;
+        }
         let began = thread_time();
         let now = self.now();
         let ours = &self.local.snapshot().record;
@@ -84,7 +87,7 @@ impl Service {
     pub(super) fn on_response(&mut self, purpose: Purpose, response: Response) {
         let now = self.now();
         match (purpose, response) {
-            (Purpose::Record(target), Response::Nodes(records)) => {
+            (Purpose::Record(target) | Purpose::StaticRecord(target), Response::Nodes(records)) => {
                 if let Some(record) = records.first().and_then(record::decode)
                     && key_of_record(&record) == Some(target.key)
                 {
@@ -134,7 +137,7 @@ impl Service {
             Purpose::Record(target) => {
                 return self.turn_to_tcp(node_id(&target.key));
             }
-            Purpose::DialBack(_) => return,
+            Purpose::StaticRecord(_) | Purpose::DialBack(_) => return,
         };
         self.turn_to_tcp(id.raw().into());
         if !self.crawl.on_timeout(now, id) {

@@ -1,15 +1,19 @@
-//! `larkspur backup`: a data folder that another node can start from.
+//! `larkspur backup`: a data folder that another node can start from, or the same as a stream.
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
-use std::fs;
-use std::io::{self, ErrorKind};
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, IsTerminal};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use larkspur::{DataDir, Voter, supervisor, sync_name};
-use larkspur_store::{OsFileSystem, Store};
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{LOCK_FILE, OsFileSystem, Store};
 
+use crate::archive::Files;
 use crate::extras;
 use crate::store::{Source, ensure_has_newest_state};
 use crate::verify::{audit, check_device};
@@ -19,29 +23,107 @@ pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
 
-    /// The data folder to make. On the same file system its files are hard links
+    /// The data folder to make. On the same file system its files are hard links. With -, a tar
+    /// archive for `larkspur restore` goes to standard output
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
 }
 
-pub(crate) fn main(args: &Args) -> Result<()> {
-    let state = DataDir::from(&args.to).state();
-    let name = args.to.display();
-    ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
-    let head = args.source.with(|store| {
-        ensure_has_newest_state(store)?;
-        let is_new = !args.to.exists();
-        let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));
-        if copied.is_err() && is_new {
-            fs::remove_dir(&args.to).ok();
-        }
-        copied.with_context(|| format!("cannot copy to {name}"))?;
-        Ok(store.head())
-    })?;
-    if let Some(head) = &head {
-        extras::save(head, &args.source.datadir(), &DataDir::from(&args.to));
+pub(crate) fn main(Args { source, to }: &Args) -> Result<()> {
+    if to == Path::new("-") {
+        return stream(source);
     }
-    crate::print(match head {
+    let name = to.display();
+    let head = source.with(|store| {
+        ensure_has_newest_state(store)?;
+        into_new_folder(to, |to| copy(store, &source.datadir(), to, check))
+            .with_context(|| format!("cannot copy to {name}"))
+    })?;
+    crate::print(describe(name, head))
+}
+
+/// Makes a backup of hard links beside the store, and removes it as soon as its files are open. So the stream
+/// has just what a folder would have, and a command that is killed hours later leaves nothing that takes room.
+fn stream(source: &Source) -> Result<()> {
+    ensure!(
+        !io::stdout().is_terminal(),
+        "standard output is a terminal; send it to a file or a pipe"
+    );
+    let from = source.datadir();
+    let (files, head) = source.with(|store| {
+        ensure_has_newest_state(store)?;
+        let scratch = from.scratch("backup");
+        let lock = scratch.lock()?;
+        let scratch = Scratch::make(scratch)?;
+        let head = copy(store, &from, &scratch.0, |_, _| Ok(())).with_context(|| {
+            format!("cannot prepare the stream in {}", scratch.0.path().display())
+        })?;
+        let files = Files::open(scratch.0.path())?;
+        let copy = Store::open_to_read(scratch.0.state())?;
+        drop((scratch, lock));
+        check_root(&copy, store).context("the state does not verify")?;
+        Ok((files, head))
+    })?;
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let write = || -> Result<()> {
+        files.write(&output)?;
+        if output.metadata()?.is_file() {
+            output.sync_all()?;
+        }
+        Ok(())
+    };
+    write().context("cannot write the whole stream, and what was written cannot be restored")?;
+    note!("{}", describe("the stream", head).trim_end());
+    Ok(())
+}
+
+/// A data folder that is removed when this is dropped.
+pub(crate) struct Scratch(pub DataDir);
+
+impl Scratch {
+    /// The caller must hold a lock that keeps others out of it.
+    pub(crate) fn make(folder: DataDir) -> io::Result<Self> {
+        fs::create_dir_all(folder.path())?;
+        // A command that was killed may have left these.
+        for entry in fs::read_dir(folder.path())? {
+            let path = entry?.path();
+            if !path.ends_with(LOCK_FILE) {
+                fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path))?;
+            }
+        }
+        Ok(Self(folder))
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        fs::remove_dir_all(self.0.path()).ok();
+    }
+}
+
+/// Has `fill` give a store to the data folder at `path`, which must have none, and which is locked meanwhile.
+pub(crate) fn into_new_folder<T>(
+    path: &Path,
+    fill: impl FnOnce(&DataDir) -> Result<T>,
+) -> Result<T> {
+    let to = DataDir::from(path);
+    let has_no_store = || {
+        ensure!(!to.state().exists(), "{} already has a store; name a new folder", path.display());
+        Ok(())
+    };
+    has_no_store()?;
+    let is_new = !path.exists();
+    let lock = to.lock()?;
+    let filled = has_no_store().and_then(|()| fill(&to));
+    drop(lock);
+    if filled.is_err() && is_new {
+        fs::remove_dir(path).ok();
+    }
+    filled
+}
+
+pub(crate) fn describe(name: impl Display, head: Option<TrustedHeader>) -> String {
+    match head {
         Some(head) => {
             format!("{name} has the state at block {}, root {}\n", head.number, head.root)
         }
@@ -49,19 +131,24 @@ pub(crate) fn main(args: &Args) -> Result<()> {
             "{name} has an unfinished join, as far as it has come, and no complete root: it will \
              not verify, and a node that starts from it goes on with the join\n"
         ),
-    })
+    }
 }
 
-/// The store is written under a temporary name, and renamed last. So a backup that failed or was
-/// killed is never mistaken for a complete one, and does not block the next.
-fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
-    let _lock = to.lock()?;
-    ensure!(!to.state().exists(), "it has just been given a store");
+/// Copies `store` and what goes with it into the locked folder `to`, and returns its head.
+///
+/// The store is written under a temporary name, and renamed once it has passed the `check`. So a backup that failed
+/// or was killed is never mistaken for a complete one, and does not block the next.
+pub(crate) fn copy(
+    store: &Store,
+    from: &DataDir,
+    to: &DataDir,
+    check: fn(&Path, &Store) -> Result<()>,
+) -> Result<Option<TrustedHeader>> {
     let draft = to.state_draft();
     let validators = to.validators();
     // Beside a draft, the file is what a backup that was killed has left.
     let is_taken = validators.exists() && !draft.exists();
-    ensure!(!is_taken, "it has a node's {}; name a new folder with --to", validators.display());
+    ensure!(!is_taken, "it has a node's {}; name a new folder", validators.display());
     let clean_up = || {
         fs::remove_file(&validators).ok();
         fs::remove_dir_all(&draft).ok();
@@ -75,18 +162,25 @@ fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
         Ok(fs::rename(&draft, to.state())?)
     };
     write().inspect_err(|_| clean_up())?;
-    Ok(sync_name(&to.state())?)
+    sync_name(&to.state())?;
+    if let Some(head) = store.head() {
+        extras::save(&head, from, to);
+    }
+    Ok(store.head())
 }
 
 /// A link or a copy has all the damage that the store has, and the node may not have found it yet.
-fn check(draft: &Path, original: &Store) -> Result<()> {
-    let copy = Store::open_to_read(draft)?;
+pub(crate) fn check(draft: &Path, original: &Store) -> Result<()> {
+    check_root(&Store::open_to_read(draft)?, original)?;
+    check_device(draft)
+}
+
+fn check_root(copy: &Store, original: &Store) -> Result<()> {
     ensure!(copy.head() == original.head(), "it has another root than the store");
     if copy.head().is_some() {
-        audit(&copy)?;
+        audit(copy)?;
     }
-    drop(copy);
-    check_device(draft)
+    Ok(())
 }
 
 /// With the handovers, a node that starts from the backup does not need a current network file.

@@ -6,7 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use larkspur::{DataDir, sync_name};
+use larkspur::{DataDir, admin_token, parse_key, sync_name};
 use larkspur_chain::{SecretKey, address_of};
 use larkspur_net::NodeUrl;
 use larkspur_validator::Record;
@@ -53,6 +53,12 @@ pub(crate) enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         at: String,
     },
+    /// Print the bearer token for a node's admin_addPeer and admin_removePeer. Keep it secret
+    Token {
+        /// The node's data folder
+        #[arg(long, value_name = "DIR")]
+        datadir: PathBuf,
+    },
 }
 
 pub(crate) fn main(command: &Command) -> Result<()> {
@@ -68,6 +74,10 @@ pub(crate) fn main(command: &Command) -> Result<()> {
         }
         Command::Address { file } => address_of(&read(file)?).to_string(),
         Command::Enode { datadir, at } => enode(&DataDir::from(datadir).key()?, at)?,
+        Command::Token { datadir } => {
+            let key = DataDir::from(datadir).read_key()?;
+            admin_token(&key.context("the data folder has no node.key")?).to_string()
+        }
     };
     crate::print(name + "\n")
 }
@@ -81,7 +91,7 @@ pub(crate) fn read(path: &Path) -> Result<SecretKey> {
     {
         note!("warning: other users can read the key in {0}; run chmod 600 {0}", path.display());
     }
-    text.trim().trim_start_matches("0x").parse().with_context(context)
+    parse_key(&text).with_context(context)
 }
 
 /// Returns the key's address.

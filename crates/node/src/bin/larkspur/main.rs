@@ -11,6 +11,7 @@ macro_rules! note {
     }};
 }
 
+mod archive;
 mod backup;
 mod block;
 mod client;
@@ -27,6 +28,7 @@ mod network;
 mod pin;
 mod reference;
 mod reload;
+mod restore;
 mod run;
 mod screen;
 mod sign;
@@ -51,8 +53,7 @@ use signal_hook::consts::SIGXFSZ;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The commit that this program was built from, which `make` names. A build script could find it
-/// out, but then every commit would compile the library again, and all that depends on it.
+/// The commit that this program was built from, which `make` or the build script names.
 const COMMIT: &str = match option_env!("BUILD_COMMIT") {
     Some(commit) => commit,
     None => "unknown",
@@ -86,11 +87,13 @@ enum Command {
     Status(status::Args),
     /// Check every hash of a node's state, and name what is damaged
     Verify(verify::Args),
-    /// Copy a node's state to a folder that another node can start from
+    /// Copy a node's state to a folder that another node can start from, or to a stream
     Backup(backup::Args),
+    /// Make a data folder from a backup's stream, and verify it
+    Restore(restore::Args),
     /// Answer reads from a backup at its one root, offline and for as long as wanted
     Pin(pin::Args),
-    /// Make a validator's key or its record, or show a key's address or a node's enode URL
+    /// Make a validator's key or its record, or show a key's address or a node's enode URL or token
     #[command(subcommand)]
     Key(key::Command),
     /// Write a network file
@@ -148,6 +151,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::main(&args),
         Command::Verify(args) => verify::main(&args),
         Command::Backup(args) => backup::main(&args),
+        Command::Restore(args) => restore::main(&args),
         Command::Pin(args) => pin::main(args),
         Command::Init(args) => init::main(&args),
         Command::Key(command) => key::main(&command),

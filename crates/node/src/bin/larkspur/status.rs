@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use larkspur::http::PinnedStatus;
-use larkspur::{Report, Reputation, State, Voting, units};
+use larkspur::{Phase, Report, Reputation, State, Voting, units};
 
 use crate::client::{Answer, NodeChoice};
 
@@ -96,10 +96,10 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     let useful = status.peers.iter().filter(|peer| peer.reputation == Reputation::Useful).count();
     let [verified, healed, served] =
         [progress.verified_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
-    rows.push((
-        "peers",
-        format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies),
-    ));
+    // A node that follows has had no occasion to try most of its peers.
+    let useful =
+        if progress.phase == Phase::Follow { String::new() } else { format!(", {useful} useful") };
+    rows.push(("peers", format!("{}{useful}; {} lies caught", status.peers.len(), status.lies)));
     let traded = [progress.from_joiners_bytes, status.to_joiners_bytes];
     if traded != [0, 0] {
         let [from, to] = traded.map(units::size);

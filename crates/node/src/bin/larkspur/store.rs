@@ -1,6 +1,6 @@
 //! Opens a node's store for a command that looks at it, whether or not the node is running.
 //!
-//! It writes nothing to the node's folder but a report of damage, so a command that is killed leaves nothing there.
+//! It writes nothing to the node's folder but a report of damage.
 //! No lock is held, so a command that takes hours keeps no node from starting.
 
 use std::fs;
@@ -78,6 +78,21 @@ pub(crate) fn report_damage(datadir: &DataDir, error: anyhow::Error) -> anyhow::
     }
 }
 
+/// This process's command line, to be run as `user`.
+fn sudo_line(user: u32) -> String {
+    let users = fs::read_to_string("/etc/passwd").unwrap_or_default();
+    let entry = users.lines().find(|line| line.split(':').nth(2) == Some(&user.to_string()));
+    let name =
+        entry.and_then(|line| line.split(':').next()).map_or(format!("#{user}"), str::to_owned);
+    let words = std::env::args_os().map(|word| word.to_string_lossy().into_owned());
+    let quoted =
+        |word: String| match word.chars().all(|it| it.is_alphanumeric() || "/-_.=".contains(it)) {
+            true => word,
+            false => format!("'{}'", word.replace('\'', r"'\''")),
+        };
+    format!("sudo -u {}", Vec::from_iter([name].into_iter().chain(words).map(quoted)).join(" "))
+}
+
 impl Source {
     pub(crate) fn datadir(&self) -> DataDir {
         DataDir::from(&self.datadir)
@@ -101,7 +116,11 @@ impl Source {
         let owner =
             fs::metadata(&state).with_context(|| format!("found no store in {name}"))?.uid();
         // A backup made by another user could not be opened by the node.
-        ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
+        ensure!(
+            owner == geteuid().as_raw(),
+            "run this as the owner of {name}: {}",
+            sudo_line(owner)
+        );
 
         let store = Store::open_to_read(&state).with_context(|| format!("cannot open {name}"));
         store.and_then(|store| look(&store)).map_err(|error| report_damage(&self.datadir(), error))

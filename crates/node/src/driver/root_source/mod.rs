@@ -189,6 +189,7 @@ impl Shell {
         state.awaited = (!is_next).then(|| head.hash());
         drop(state);
         self.net.set_follows_by_healing(!head.has_access_list());
+        eth_status::announce(&self.net, &branch);
         self.new_heads.try_send(()).ok();
         self.shared.tell(Event::Branch(branch));
     }

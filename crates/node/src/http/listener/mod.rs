@@ -12,9 +12,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use alloy_primitives::B256;
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{Method, Request, StatusCode};
+use axum::http::{HeaderMap, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use http_body_util::BodyExt;
@@ -79,6 +80,8 @@ pub(super) struct Listener {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub client: Host,
+    /// The bearer token that it has sent.
+    pub token: Option<B256>,
     /// The largest message that a WebSocket may receive.
     pub max_message_bytes: usize,
     tracker: Tracker,
@@ -87,6 +90,11 @@ pub(super) struct Caller {
     large_turns: Arc<Turns>,
     /// The turn of the request that is being answered.
     turn: Arc<Mutex<Option<Turn>>>,
+}
+
+fn bearer_token(headers: &HeaderMap) -> Option<B256> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    token.trim().parse().ok().filter(|_| scheme.eq_ignore_ascii_case("bearer"))
 }
 
 impl Caller {
@@ -216,6 +224,7 @@ impl Listener {
         let (mut head, body) = request.into_parts();
         let caller = Caller {
             client,
+            token: bearer_token(&head.headers),
             max_message_bytes: max_message_bytes(self.max_buffered_bytes),
             tracker: tracker.clone(),
             turns: self.turns.clone(),

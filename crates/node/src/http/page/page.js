@@ -50,7 +50,8 @@ function showState(state, notices) {
 
 function showHeadline(status) {
   const synced = status.state === "synced";
-  const figure = synced ? "Synced" : percent(status.progress, 1);
+  const isWhole = status.phase === "follow" && status.number !== null;
+  const figure = synced ? "Synced" : isWhole ? "Not synced" : percent(status.progress, 1);
   const times = status.seconds_left_range ?? [status.seconds_left];
   const left = status.seconds_left === null ? "no estimate" : `${times.map((seconds) => time(seconds)).join(" to ")} left`;
   showState(status.advice ? "stuck" : status.state, [status.advice ?? [], status.warnings].flat());

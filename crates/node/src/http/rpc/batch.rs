@@ -212,7 +212,8 @@ impl Batch {
         match self.rpc.methods.find(call) {
             _ if !self.caller.is_connected() => Err(Error::Interrupted),
             Some(method) => Params::new(call.params(), self.caller.client)
-                .and_then(|params| (method.run)(&mut params.with_tags(self.tags))),
+                .map(|params| params.with_tags(self.tags).with_token(self.caller.token))
+                .and_then(|mut params| (method.run)(&mut params)),
             None => Err(match &call.method {
                 Some(name) => Error::NoMethod(name.to_string()),
                 None => Error::Protocol(ErrorCode::InvalidRequest),

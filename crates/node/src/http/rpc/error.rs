@@ -73,6 +73,11 @@ pub(in crate::http) enum Error {
     NeedsWebSocket,
     #[error("this is a backup that is pinned at one root, and not a node")]
     NotANode,
+    #[error(
+        "only the node's operator may call this. Send the header `Authorization: Bearer TOKEN`, with \
+         the token that `larkspur key token --datadir DIR` prints"
+    )]
+    NotTheOperator,
 }
 
 impl Error {
@@ -98,6 +103,7 @@ impl Error {
             | Self::UnknownBlockHash(_)
             | Self::UnknownFees => "not_held",
             Self::Call(_) => "call_failed",
+            Self::NotTheOperator => "refused",
             Self::RootSource(SourceError::Objects { .. }) => "refused",
             Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
             Self::Gateway(AnswerError::Unproved(_)) => "unproved",
@@ -153,7 +159,7 @@ impl From<Error> for ErrorObjectOwned {
             }
             Error::Protocol(code) => code.code(),
             Error::Params(_) | Error::Call(Failure::Params(_)) => INVALID_PARAMS_CODE,
-            Error::NoFilter | Error::Call(_) => -32000,
+            Error::NoFilter | Error::NotTheOperator | Error::Call(_) => -32000,
             Error::UnknownFork(_) | Error::NoRules(_) => -32004,
             Error::NotHeld { .. }
             | Error::NotInBackup

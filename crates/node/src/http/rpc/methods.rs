@@ -110,12 +110,14 @@ const FILTER_METHODS: [Method<Filters>; 3] = [
 ];
 
 /// The methods that need a running node.
-const NODE_METHODS: [Method<Site>; 12] = [
+const NODE_METHODS: [Method<Site>; 14] = [
     ("eth_syncing", Waits::No, node::syncing),
     ("net_listening", Waits::No, |_, _| Ok(json!(true))),
     ("net_peerCount", Waits::No, node::peer_count),
     ("admin_nodeInfo", Waits::No, node::info),
     ("admin_peers", Waits::No, node::peers),
+    ("admin_addPeer", Waits::No, node::add_peer),
+    ("admin_removePeer", Waits::No, node::remove_peer),
     ("larkspur_goOn", Waits::ForEngine, admin::go_on),
     ("larkspur_goOnTicket", Waits::No, admin::go_on_ticket),
     (larkspur_gateway::DESCRIPTION_METHOD, Waits::No, node::describe_chain),

@@ -1,13 +1,16 @@
-//! What monitoring tools ask about a node, under go-ethereum's names for the fields.
+//! What tools ask about a node and do with its peers, under go-ethereum's names for the calls and fields.
 
 use alloy_primitives::U64;
-use larkspur_net::Contact;
+use larkspur_net::{Contact, NetworkHandle, NodeUrl};
 use serde_json::{Map, Value, json};
 
 use super::error::Error;
 use super::params::Params;
 use crate::Peer;
 use crate::http::site::Site;
+
+/// Twice the longest record or enode URL.
+const MAX_URL_BYTES: usize = 1 << 10;
 
 /// `false`, or go-ethereum's fields as far as they have a meaning here, and then our own.
 pub(super) fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
@@ -44,13 +47,14 @@ pub(super) fn info(site: &Site, _: &mut Params) -> Result<Value, Error> {
     let status = site.node.status();
     let contact = status.enode.parse::<Contact>().ok();
     let port = contact.map(|contact| contact.addr.port());
+    let discovery_port = if status.enode.ends_with("?discport=0") { Some(0) } else { port };
     Ok(json!({
         "id": contact.map(|contact| format!("{:x}", contact.id())),
         "name": status.version,
         "enode": status.enode,
         "enr": status.enr,
         "ip": contact.map(|contact| contact.addr.ip()),
-        "ports": { "discovery": port, "listener": port },
+        "ports": { "discovery": discovery_port, "listener": port },
         "listenAddr": status.listen,
         "protocols": {
             "lark": { "network": status.network, "number": status.number, "root": status.root },
@@ -61,6 +65,31 @@ pub(super) fn info(site: &Site, _: &mut Params) -> Result<Value, Error> {
 
 pub(super) fn peers(site: &Site, _: &mut Params) -> Result<Value, Error> {
     Ok(site.node.status().peers.iter().map(peer_json).collect())
+}
+
+/// Returns before the peer is connected.
+pub(super) fn add_peer(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let (net, url) = net_and_peer(site, params)?;
+    net.add_peer(url).map_err(|error| Error::Params(error.to_string()))?;
+    Ok(json!(true))
+}
+
+pub(super) fn remove_peer(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let (net, url) = net_and_peer(site, params)?;
+    net.remove_peer(url.node_id());
+    Ok(json!(true))
+}
+
+/// A caller's address proves nothing, since a proxy on this machine gives its own to every stranger.
+fn net_and_peer<'a>(
+    site: &'a Site,
+    params: &mut Params,
+) -> Result<(&'a NetworkHandle, NodeUrl), Error> {
+    let net = params.token.and_then(|token| site.node.net_for_operator(token));
+    let net = net.ok_or(Error::NotTheOperator)?;
+    let text: String = params.object_within("the peer's URL", MAX_URL_BYTES)?.unwrap_or_default();
+    let url = text.parse::<NodeUrl>().map_err(|error| Error::Params(error.to_string()))?;
+    Ok((net, url))
 }
 
 fn peer_json(peer: &Peer) -> Value {

@@ -40,6 +40,8 @@ const BLOCK_RULE: &str = "the block must be \"latest\", a number in hex or a blo
 pub(super) struct Params<'a> {
     /// Who sent them.
     pub client: Host,
+    /// That client's bearer token.
+    pub token: Option<B256>,
     pub tags: Tags,
     rest: std::vec::IntoIter<&'a RawValue>,
 }
@@ -70,11 +72,15 @@ impl<'a> Params<'a> {
         let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
             Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
         })?;
-        Ok(Self { client, tags: Tags::default(), rest: params.into_iter() })
+        Ok(Self { client, token: None, tags: Tags::default(), rest: params.into_iter() })
     }
 
     pub(super) fn with_tags(self, tags: Tags) -> Self {
         Self { tags, ..self }
+    }
+
+    pub(super) fn with_token(self, token: Option<B256>) -> Self {
+        Self { token, ..self }
     }
 
     /// The hash of an address, or a hash that is given in its place.
