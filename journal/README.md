@@ -208,6 +208,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Calls run on revm, on threads of their own, and refuse a fork in doubt](calls.md)
 - [A read's cost was its change of threads, and then its page](rpc-speed.md)
 - [A block's changes are found by comparing tries](changes-for-indexers.md)
+- [Other clients' messages, the admin calls, and a backup as a stream](fleet.md)
 
 ### Testing
 

@@ -3,7 +3,7 @@
 //! The stream is unpacked beside the store, and is then backed up into its place. So it is verified as any backup is,
 //! and whatever else it brings, such as a key, is left out.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 
