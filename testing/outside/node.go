@@ -148,7 +148,14 @@ func (n *node) commandOn(folder string, args ...string) *exec.Cmd {
 func (n *node) launch() {
 	log := must(os.OpenFile(n.logPath(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
 	defer log.Close()
-	cmd := n.command(append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)...)
+	words := append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)
+	for at, word := range words {
+		// A scenario chooses who is connected, so only its bootnodes lead into discovery.
+		if word == "--peer" {
+			words[at+1] += "?discport=0"
+		}
+	}
+	cmd := n.command(words...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if n.savedPeers != nil {
 		n.id = n.keyOfFolder() // a folder that has no key yet may not have that file

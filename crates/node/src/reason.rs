@@ -330,8 +330,9 @@ const MTU_ADVICE: &str = "The path may drop large packets, as under a VPN or a t
 fn advice_after(close_reason: CloseReason) -> Option<&'static str> {
     Some(match close_reason {
         CloseReason::OwnKey | CloseReason::Left(DisconnectReason::ALREADY_CONNECTED) => {
-            "Another node seems to have this node's own key, as after a machine or a data folder is \
-             cloned. Stop the copy, delete its node.key, and start it: it makes a new key."
+            "Another node may have this node's own key, as after a machine or a data folder is cloned. \
+             Stop the copy, delete its node.key, and start it: it makes a new key. If there is no \
+             copy, keep the key, and name another node with --peer."
         }
         CloseReason::OnlySmallPackets => MTU_ADVICE,
         CloseReason::NotAllowed => {

@@ -126,9 +126,9 @@ fn handshakes_that_are_left_open_do_not_keep_a_newcomer_out() {
 #[test]
 fn a_liar_is_dropped_and_let_back_in() {
     let node = Node::start(config());
-    let mut liar = config();
-    liar.static_peers.push(node.network.enode());
-    let liar = Node::start(liar);
+    // Only the liar dials, since it cannot be discovered.
+    let static_peers = vec![node.network.enode()];
+    let liar = Node::start(Config { static_peers, discovers: false, ..config() });
     let (peer, info) = node.connected();
     node.network.report_peer(peer, Reputation::Liar);
     assert_eq!(node.disconnected(), peer);

@@ -189,7 +189,8 @@ fn a_static_peer_is_dialled_again_when_it_comes_back() {
     let mut server = config();
     let first = Node::start(server.clone());
     server.listen = first.network.local_addr();
-    let node = Node::start(Config { static_peers: vec![first.network.enode()], ..config() });
+    let static_peers = vec![first.network.enode()];
+    let node = Node::start(Config { static_peers, discovers: false, ..config() });
     let (peer, _) = node.connected();
     first.network.stop();
     assert_eq!(node.disconnected(), peer);

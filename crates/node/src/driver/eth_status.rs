@@ -140,7 +140,7 @@ impl Told {
         next.genesis = next.genesis.or(known.genesis);
         next.network_id = next.network_id.or(known.network_id);
         *known = next;
-        let completed = completed.and_then(|()| self.ask_for_header(is_doubted));
+        let completed = completed.and(self.ask_for_header(is_doubted));
         *self.forks.description.lock() = Some(self.description.clone());
         completed
     }
@@ -150,12 +150,10 @@ impl Told {
         let Some(status) = self.chain().map(|it| of(&it, self.chain_id)) else { return Ok(()) };
         let is_missing = self.description.header_of(status.latest_hash).is_none();
         if is_missing && (is_doubted || !self.has_asked_for_header) {
-            match self.description.ask_header(self.sources.in_use(), status.latest) {
-                Ok(_)
-                | Err(
-                    SourceError::Lacks(_) | SourceError::NoMethod(..) | SourceError::Refused(..),
-                ) => {}
-                Err(failure) => return Err(failure),
+            use SourceError::{Paused, TimedOut, Unreachable};
+            let asked = self.description.ask_header(self.sources.in_use(), status.latest);
+            if let Err(failure @ (Unreachable(_) | TimedOut(_) | Paused)) = asked {
+                return Err(failure);
             }
             self.has_asked_for_header = true;
         }

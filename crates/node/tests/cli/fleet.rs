@@ -46,6 +46,18 @@ fn only_the_holder_of_the_nodes_key_adds_and_removes_peers() {
 }
 
 #[test]
+fn nodes_that_name_only_one_synced_node_find_each_other() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    for node in ["a", "b"]
+        .map(|it| place.start(&format!("{RUN} --datadir {it} LARKSPUR_PEER={enode}")))
+        .iter()
+    {
+        node.wait_until("it has both", |status| status["peers"].as_array().unwrap().len() == 2);
+    }
+}
+
+#[test]
 fn a_node_without_discovery_needs_no_udp_port_and_says_so_in_its_url() {
     let place = Place::new();
     let node = place.start(&format!("{RUN} --nodiscover"));

@@ -86,14 +86,22 @@ impl Place {
     }
 
     /// `larkspur` with the words of `line`. Of those, `NAME=value` goes to the environment.
+    ///
+    /// The URL after `--peer` leads no further into discovery, so that nodes have only the peers that a test names.
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
         command.current_dir(self.0.path()).env_clear();
+        let mut is_peer = false;
         for word in line.split_whitespace() {
             match word.split_once('=') {
+                Some(_) if is_peer => command.arg(word),
                 Some((name, value)) => command.env(name, value),
+                None if is_peer && word.starts_with("enode://") => {
+                    command.arg(word.replace(',', "?discport=0,") + "?discport=0")
+                }
                 None => command.arg(word),
             };
+            is_peer = word == "--peer";
         }
         command
     }
