@@ -37,6 +37,7 @@ request would let a stranger spend our processor time.
 An added peer is not a witness for votes. The engine counts its named peers at the start, and an added one could stand in for one that is down.
 
 A static peer leads into discovery as an ordinary node. As a bootnode it would count in the majorities by which a joiner chooses its first peers.
+At first it was asked at once. It then often dialled us while we were dialling it, which tests showed. So it is asked only after that dial.
 It is asked only by UDP, so that a peer behind a TCP tunnel does not lead the node around that tunnel.
 
 ## The stream

@@ -82,7 +82,10 @@ impl StaticPeers {
         // A task that is aborted runs on until it next waits.
         if lookups.get(&contact.id()).is_some_and(|it| it.id() == tokio::task::id()) {
             self.keep(contact);
-            self.to_discovery.try_send(Located { contact, discovery_port }).ok();
+            // Otherwise the peer would learn of us and dial us, and its connection might replace ours.
+            if self.hub.inspect(|manager| manager.has_met(contact.id())) {
+                self.to_discovery.try_send(Located { contact, discovery_port }).ok();
+            }
         }
     }
 

@@ -283,6 +283,12 @@ impl PeerManager {
         self.waits.resume(subnets);
     }
 
+    /// Whether node `id` is connected, or a dial to it has ended.
+    pub(crate) fn has_met(&self, id: NodeId) -> bool {
+        let is_met = |node: &node::Node| node.connection().is_some() || node.tried_at().is_some();
+        self.table.nodes().any(|(its, node)| its == id && is_met(node))
+    }
+
     pub(crate) fn is_bootnode(&self, id: NodeId) -> bool {
         self.table.nodes().any(|(its, node)| its == id && node.is_bootnode())
     }
