@@ -1,6 +1,7 @@
 //! What Ethereum peers are told: the Status of the eth handshake, from the network file and, for what that leaves out, the
 //! root source; and the headers that they may ask for.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -48,21 +49,20 @@ pub(super) fn announce(net: &Net, branch: &[TrustedHeader]) {
     }
 }
 
-/// Asks the source in use for the Status after each message on the channel that is returned, and lets `net`
+/// Asks the source in use for the Status after each head's time on the channel that is returned, and lets `net`
 /// dial once it has asked. This has a thread of its own, so that its calls delay no head.
 pub(super) fn keep_current(
     sources: RootSources,
     forks: Forks,
     network: &Network,
     net: Net,
-) -> io::Result<Sender<()>> {
+) -> io::Result<Sender<u64>> {
     let (sender, new_heads) = bounded(1);
-    let (from_file, chain_id) = (network.eth, network.id);
-    let fixed = Description::of(network);
+    let (network, chain_id) = (network.clone(), network.id);
+    let fixed = Description::of(&network);
     let mut told = Told {
         sources,
         forks,
-        from_file,
         chain_id,
         description: fixed.clone(),
         fixed,
@@ -70,20 +70,16 @@ pub(super) fn keep_current(
     };
     let run = move || {
         let mut failures = 0;
-        while new_heads.recv().is_ok() {
+        while let Ok(time) = new_heads.recv() {
             let mut is_due = true;
             let is_doubted = net.peers().is_empty();
             loop {
-                let asked = told.ask(&mut is_due, is_doubted);
-                if let Some(chain) = told.chain() {
+                let mut asked = told.ask(&mut is_due, is_doubted);
+                told.forks.was_asked.store(true, SeqCst);
+                if let Some(chain) = told.description.chain_at(&network, time) {
                     let status = of(&chain, chain_id);
-                    let (number, hash) = (status.latest, status.latest_hash);
-                    if let Some(rlp) = told.description.header_of(hash) {
-                        net.change_eth_headers(|it| {
-                            it.set_named(eth::Header { number, hash, rlp })
-                        });
-                    }
                     net.set_eth(status);
+                    asked = asked.and(told.serve_header(&status, is_doubted, &net));
                 }
                 let is_unanswered =
                     matches!(asked, Err(SourceError::Unreachable(_) | SourceError::TimedOut(_)));
@@ -105,7 +101,6 @@ pub(super) fn keep_current(
 struct Told {
     sources: RootSources,
     forks: Forks,
-    from_file: Option<EthChain>,
     chain_id: u64,
     /// What no source can change.
     fixed: Description,
@@ -139,30 +134,32 @@ impl Told {
         let completed = next.complete(source);
         next.genesis = next.genesis.or(known.genesis);
         next.network_id = next.network_id.or(known.network_id);
+        *self.forks.description.lock() = Some(next.clone());
         *known = next;
-        let completed = completed.and(self.ask_for_header(is_doubted));
-        *self.forks.description.lock() = Some(self.description.clone());
         completed
     }
 
-    /// A source that has pruned that header is asked again only while the Status is doubted.
-    fn ask_for_header(&mut self, is_doubted: bool) -> Result<(), SourceError> {
-        let Some(status) = self.chain().map(|it| of(&it, self.chain_id)) else { return Ok(()) };
-        let is_missing = self.description.header_of(status.latest_hash).is_none();
-        if is_missing && (is_doubted || !self.has_asked_for_header) {
-            use SourceError::{Paused, TimedOut, Unreachable};
-            let asked = self.description.ask_header(self.sources.in_use(), status.latest);
+    /// Has `net` serve the header that `status` names. A source that lacks it is asked again only while the Status is doubted.
+    fn serve_header(
+        &mut self,
+        status: &eth::Status,
+        is_doubted: bool,
+        net: &Net,
+    ) -> Result<(), SourceError> {
+        use SourceError::{Paused, TimedOut, Unreachable};
+        let (number, hash) = (status.latest, status.latest_hash);
+        if self.description.header_of(hash).is_none() && (is_doubted || !self.has_asked_for_header)
+        {
+            let asked = self.description.ask_header(self.sources.in_use(), number);
             if let Err(failure @ (Unreachable(_) | TimedOut(_) | Paused)) = asked {
                 return Err(failure);
             }
             self.has_asked_for_header = true;
+            *self.forks.description.lock() = Some(self.description.clone());
+        }
+        if let Some(rlp) = self.description.header_of(hash) {
+            net.change_eth_headers(|held| held.set_named(eth::Header { number, hash, rlp }));
         }
         Ok(())
-    }
-
-    /// The file's fork id is out of date after the next fork, so the source's goes first.
-    fn chain(&self) -> Option<EthChain> {
-        let network_id = self.description.network_id;
-        self.description.chain().or(self.from_file.map(|it| EthChain { network_id, ..it }))
     }
 }
