@@ -9,8 +9,8 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use anyhow::{Context, Result, ensure};
 use larkspur::changes::{Change, Changes};
-use larkspur::proposals::{State, proposal_token};
-use larkspur::{DataDir, HostedNode, RpcClient, Settings};
+use larkspur::proposals::State;
+use larkspur::{DataDir, HostedNode, RpcClient, Settings, admin_token};
 use larkspur_chain::{Genesis, Header, Network, SecretKey, SignedHeader, address_of};
 use larkspur_store::{Options, Store};
 use larkspur_trie::EMPTY_CODE;
@@ -36,7 +36,6 @@ enum Way {
 struct Bench {
     node: HostedNode,
     client: RpcClient,
-    token: B256,
     key: SecretKey,
 }
 
@@ -52,7 +51,7 @@ fn main() -> Result<()> {
     let mut node = HostedNode::start(network, datadir.clone(), settings)?;
     let http = node.serve_http("127.0.0.1:0".parse()?, Default::default())?;
     let client = RpcClient::with_timeout(format!("http://{http}/").parse()?, PATIENCE);
-    let bench = Bench { node, client, token: proposal_token(&datadir.key()?), key };
+    let bench = Bench { node, client: client.with_token(admin_token(&datadir.key()?)), key };
 
     println!("changes, way: median ms of the proposal, of the commit, and of both (least to most)");
     for (count, rounds) in [(200, 101), (20_000, 11)] {
@@ -99,7 +98,7 @@ impl Bench {
         let times = if matches!(way, Way::RpcList | Way::RpcBlock) {
             let input =
                 if way == Way::RpcList { to_json(changes) } else { json!(expected.block()) };
-            let params = Value::from([json!(self.token), json!("latest"), input]);
+            let params = Value::from([json!("latest"), input]);
             let id = self.client.call::<Value>("larkspur_propose", params)?["id"].take();
             let proposed = started.elapsed();
             let header: Bytes = self.client.call("larkspur_proposalHeader", json!([id, now_ms]))?;

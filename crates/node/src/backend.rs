@@ -6,6 +6,7 @@ use std::time::Duration;
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_gateway::{BlockRef, SourceError, Tag, Upstream};
+use larkspur_net::NetworkHandle;
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
@@ -159,8 +160,13 @@ pub trait Backend: Send + Sync {
     /// the highest header that it knows. It ignores any that it cannot trust.
     fn submit_headers(&self, _headers: Vec<SignedHeader>) {}
 
-    /// Its proposals, and the [token](crate::proposals::proposal_token) for making them, if it takes validators' blocks.
-    fn proposals(&self) -> Option<(Arc<Proposals>, B256)> {
+    /// Its proposals, if it takes validators' blocks.
+    fn proposals(&self) -> Option<Arc<Proposals>> {
+        None
+    }
+
+    /// Its network, for a caller who has the [token](crate::admin_token).
+    fn net_for_operator(&self, _token: B256) -> Option<&NetworkHandle> {
         None
     }
 

@@ -15,7 +15,7 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::{
     AccountChange, AccountEdit, AccountState, Block, BlockChanges, Header, MAX_BLOCK_BYTES,
-    Network, SecretKey, TrustedHeader,
+    Network, TrustedHeader,
 };
 use larkspur_store::{Reader, Store, View};
 use larkspur_sync::ChainReader;
@@ -80,11 +80,6 @@ pub enum ProposalError {
 }
 
 type Result<T, E = ProposalError> = std::result::Result<T, E>;
-
-/// The secret that lets a caller propose over JSON-RPC to the node that has this `key`.
-pub fn proposal_token(key: &SecretKey) -> B256 {
-    keccak256([b"larkspur proposal token", &key.to_secret_bytes()[..]].concat())
-}
 
 /// A node's side of its proposals.
 pub struct Proposals {

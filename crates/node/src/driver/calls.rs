@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B64, B256, Bytes};
 use larkspur_chain::{Network, Signature, SignedHeader, TrustedHeader};
 use larkspur_gateway::{BlockRef, Tag, Upstream};
-use larkspur_net::Contact;
+use larkspur_net::{Contact, NetworkHandle};
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Rejection, TICK};
 use tokio::sync::watch;
@@ -269,9 +269,12 @@ impl Backend for Node {
         self.shared.tell(Event::Links(trusted.map(|header| *header).collect()));
     }
 
-    fn proposals(&self) -> Option<(Arc<Proposals>, B256)> {
-        (!self.network.validators.is_empty())
-            .then(|| (self.proposer().clone(), self.proposal_token))
+    fn proposals(&self) -> Option<Arc<Proposals>> {
+        (!self.network.validators.is_empty()).then(|| self.proposer().clone())
+    }
+
+    fn net_for_operator(&self, token: B256) -> Option<&NetworkHandle> {
+        self.tickets.is_admin_token(token).then_some(&self.net)
     }
 
     fn go_on_ticket(&self) -> Option<B64> {

@@ -38,7 +38,6 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle, Thread};
 use std::time::Duration;
 
-use alloy_primitives::B256;
 use larkspur_chain::Network;
 use larkspur_net::NodeId;
 use larkspur_serve::RequestLog;
@@ -52,7 +51,6 @@ use self::server::Server;
 use self::shared::Shared;
 use crate::http::Site;
 use crate::operator::Tickets;
-use crate::proposals::proposal_token;
 use crate::supervisor::{Supervisor, Trust};
 use crate::vote_lock::VoteLock;
 use crate::{DataDir, DataDirError, Monitor, Settings};
@@ -119,7 +117,6 @@ pub struct Node {
     server: Arc<Server>,
     trust: Arc<Trust>,
     tickets: Tickets,
-    proposal_token: B256,
     /// The size of the state, for until the engine has reported on the store.
     first_stored_bytes: Option<u64>,
     threads: Mutex<Vec<JoinHandle<()>>>,
@@ -148,7 +145,10 @@ impl Node {
         let addr = settings.listen;
         // Port 0 is never taken. The sockets are bound for good once the store is open.
         if addr.port() != 0 {
-            let bound = TcpListener::bind(addr).and_then(|_| UdpSocket::bind(addr));
+            let mut bound = TcpListener::bind(addr).map(drop);
+            if !settings.nodiscover {
+                bound = bound.and_then(|()| UdpSocket::bind(addr).map(drop));
+            }
             bound.map_err(|source| larkspur_net::Error::Listen { addr, source })?;
         }
         Ok(())
@@ -183,6 +183,10 @@ impl Node {
         let freshness = Freshness(config.max_age());
         let engine = Engine::with_validators(history, config);
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
+        if !datadir.state().exists() {
+            // It is of a join whose store has been deleted.
+            std::fs::remove_file(datadir.pace()).ok();
+        }
         let start = || {
             Supervisor::start(config::folder(&datadir, &network, &settings), shared.store.clone())
         };
@@ -215,8 +219,7 @@ impl Node {
             shared,
             server,
             trust: Arc::new(trust),
-            tickets: Tickets::new(key.public_key()),
-            proposal_token: proposal_token(&key),
+            tickets: Tickets::new(&key),
             first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };

@@ -11,10 +11,9 @@ use std::time::SystemTime;
 
 use alloy_primitives::{Address, B256, Bytes};
 use anyhow::{Context, Result, bail, ensure};
-use jsonrpsee_types::error::METHOD_NOT_FOUND_CODE;
+use jsonrpsee_types::error::{CALL_EXECUTION_FAILED_CODE, METHOD_NOT_FOUND_CODE};
 use larkspur::changes::Changes;
-use larkspur::proposals::proposal_token;
-use larkspur::{CallError, DataDir, Voter, units};
+use larkspur::{CallError, DataDir, Voter, admin_token, units};
 use larkspur_chain::{
     Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, validators_hash,
 };
@@ -28,6 +27,9 @@ use crate::vote::{ensure_may_vote, wait_for_node};
 
 /// A block that nobody has tried to make for an hour was only a preview. With that old date it would renew no trust.
 const MAX_RETRY_PAUSE_MS: u64 = 3_600_000;
+
+/// What a release without proposals answers, and another node that has the address in this process's network.
+const NOT_OUR_NODE: [i32; 2] = [METHOD_NOT_FOUND_CODE, CALL_EXECUTION_FAILED_CODE];
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -115,11 +117,12 @@ fn root_by_node(datadir: &DataDir, parent: &Header, block: &Bytes) -> Result<Opt
     else {
         return Ok(None);
     };
-    let params = json!([proposal_token(&key), parent.root, block]);
-    let proposal: Value = match client.rpc()?.call("larkspur_propose", params) {
+    let params = json!([parent.root, block]);
+    let rpc = client.rpc()?.with_token(admin_token(&key));
+    let proposal: Value = match rpc.call("larkspur_propose", params) {
         Ok(proposal) => proposal,
         Err(CallError::Refused { code, message, .. })
-            if code != Some(METHOD_NOT_FOUND_CODE.into()) =>
+            if !NOT_OUR_NODE.iter().any(|it| code == Some((*it).into())) =>
         {
             bail!("the node has not checked the block: {message}")
         }

@@ -6,8 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use larkspur::proposals::proposal_token;
-use larkspur::{DataDir, sync_name};
+use larkspur::{DataDir, admin_token, parse_key, sync_name};
 use larkspur_chain::{SecretKey, address_of};
 use larkspur_net::NodeUrl;
 use larkspur_validator::Record;
@@ -54,7 +53,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         at: String,
     },
-    /// Print the secret with which a program proposes blocks to a node over JSON-RPC
+    /// Print the bearer token for a node's admin_addPeer, admin_removePeer and larkspur_propose. Keep it secret
     Token {
         /// The node's data folder
         #[arg(long, value_name = "DIR")]
@@ -77,8 +76,7 @@ pub(crate) fn main(command: &Command) -> Result<()> {
         Command::Enode { datadir, at } => enode(&DataDir::from(datadir).key()?, at)?,
         Command::Token { datadir } => {
             let key = DataDir::from(datadir).read_key()?;
-            proposal_token(&key.context("the data folder has no node.key; start the node first")?)
-                .to_string()
+            admin_token(&key.context("the data folder has no node.key")?).to_string()
         }
     };
     crate::print(name + "\n")
@@ -93,7 +91,7 @@ pub(crate) fn read(path: &Path) -> Result<SecretKey> {
     {
         note!("warning: other users can read the key in {0}; run chmod 600 {0}", path.display());
     }
-    text.trim().trim_start_matches("0x").parse().with_context(context)
+    parse_key(&text).with_context(context)
 }
 
 /// Returns the key's address.

@@ -40,8 +40,6 @@ pub(in crate::http) enum Error {
     UnknownProposal,
     #[error("this node takes no proposals: it has a root source, or its file names no validators")]
     NoProposals,
-    #[error("that is not this node's token; `larkspur key token --datadir DIR` prints it")]
-    WrongToken,
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
@@ -82,6 +80,11 @@ pub(in crate::http) enum Error {
     NeedsWebSocket,
     #[error("this is a backup that is pinned at one root, and not a node")]
     NotANode,
+    #[error(
+        "only the node's operator may call this. Send the header `Authorization: Bearer TOKEN`, with \
+         the token that `larkspur key token --datadir DIR` prints"
+    )]
+    NotTheOperator,
 }
 
 impl Error {
@@ -107,6 +110,7 @@ impl Error {
             | Self::UnknownBlockHash(_)
             | Self::UnknownFees => "not_held",
             Self::Call(_) => "call_failed",
+            Self::NotTheOperator => "refused",
             Self::RootSource(SourceError::Objects { .. }) => "refused",
             Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
             Self::Gateway(AnswerError::Unproved(_)) => "unproved",
@@ -114,7 +118,7 @@ impl Error {
             Self::EvmPanicked(_) | Self::Gateway(_) => "failed",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Proposal(ProposalError::Store(_)) => "failed",
-            Self::Proposal(_) | Self::UnknownProposal | Self::WrongToken => "refused",
+            Self::Proposal(_) | Self::UnknownProposal => "refused",
             Self::NoProposals => "unsupported",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
@@ -165,7 +169,7 @@ impl From<Error> for ErrorObjectOwned {
             }
             Error::Protocol(code) => code.code(),
             Error::Params(_) | Error::Call(Failure::Params(_)) => INVALID_PARAMS_CODE,
-            Error::NoFilter | Error::Call(_) => -32000,
+            Error::NoFilter | Error::NotTheOperator | Error::Call(_) => -32000,
             Error::UnknownFork(_) | Error::NoRules(_) => -32004,
             Error::NotHeld { .. }
             | Error::NotInBackup
@@ -186,7 +190,7 @@ impl From<Error> for ErrorObjectOwned {
                 | ProposalError::MissingCode(_) => INVALID_PARAMS_CODE,
             },
             Error::UnknownProposal => -32001,
-            Error::NoProposals | Error::WrongToken => METHOD_NOT_FOUND_CODE,
+            Error::NoProposals => METHOD_NOT_FOUND_CODE,
             Error::Submit(SubmitError::Refused(_)) => -32003,
             // That list has no code for this.
             Error::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_))

@@ -40,6 +40,8 @@ const BLOCK_RULE: &str = "the block must be \"latest\", a number in hex or a blo
 pub(super) struct Params<'a> {
     /// Who sent them.
     pub client: Host,
+    /// That client's bearer token.
+    pub token: Option<B256>,
     pub tags: Tags,
     rest: std::vec::IntoIter<&'a RawValue>,
 }
@@ -70,11 +72,15 @@ impl<'a> Params<'a> {
         let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
             Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
         })?;
-        Ok(Self { client, tags: Tags::default(), rest: params.into_iter() })
+        Ok(Self { client, token: None, tags: Tags::default(), rest: params.into_iter() })
     }
 
     pub(super) fn with_tags(self, tags: Tags) -> Self {
         Self { tags, ..self }
+    }
+
+    pub(super) fn with_token(self, token: Option<B256>) -> Self {
+        Self { token, ..self }
     }
 
     /// The hash of an address, or a hash that is given in its place.
@@ -150,6 +156,24 @@ impl<'a> Params<'a> {
         name: &str,
         most_bytes: usize,
     ) -> Result<Option<T>, Error> {
+        self.parse_object(name, most_bytes, |json| from_str(&respelled(json)))
+    }
+
+    /// The same for an object that go-ethereum does not have, and whose fields therefore have one spelling.
+    pub(super) fn own_object<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        most_bytes: usize,
+    ) -> Result<Option<T>, Error> {
+        self.parse_object(name, most_bytes, |json| from_str(json))
+    }
+
+    fn parse_object<T>(
+        &mut self,
+        name: &str,
+        most_bytes: usize,
+        parse: impl Fn(&str) -> serde_json::Result<Option<T>>,
+    ) -> Result<Option<T>, Error> {
         let Some(json) = self.rest.next() else { return Ok(None) };
         if json.get().len() > most_bytes {
             return Err(Error::Params(format!("{name} is over {} KiB", most_bytes >> 10)));
@@ -158,8 +182,7 @@ impl<'a> Params<'a> {
             return Err(Error::Params(format!("{name} has over {MAX_OBJECT_VALUES} values")));
         }
         // The complaint may quote a value.
-        from_str(&respelled(json.get()))
-            .map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
+        parse(json.get()).map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
     }
 
     /// A list of at most `most` numbers; none, if it is left out.

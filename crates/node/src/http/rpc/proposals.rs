@@ -1,13 +1,13 @@
 //! [Proposals](crate::proposals) over JSON-RPC.
 //!
 //! A proposal has no signatures, and takes memory and the time of the store's writer. So proposing needs the node's
-//! [token](crate::proposals::proposal_token). The other calls need the proposal's id, which is random.
+//! [token](crate::admin_token). The other calls need the proposal's id, which is random.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B128, B256, Bytes, U64, keccak256};
+use alloy_primitives::{B128, B256, Bytes, U64};
 use larkspur_chain::{AccountState, SignedHeader};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -48,14 +48,11 @@ impl OpenProposals {
         Self { site, by_id: Mutex::default() }
     }
 
-    /// Takes the token, a parent, and a list of changes or an encoded block.
+    /// Takes a parent, and a list of changes or an encoded block.
     pub(super) fn propose(&self, params: &mut Params) -> Result<Value, Error> {
-        let token: B256 = params.plain("the token must be 0x and 64 hex digits")?;
-        let (node, own_token) = self.site.node.proposals().ok_or(Error::NoProposals)?;
-        // The time that it takes to compare two hashes tells nothing of the token.
-        if keccak256(token) != keccak256(own_token) {
-            return Err(Error::WrongToken);
-        }
+        let node = self.site.node.proposals().ok_or(Error::NoProposals)?;
+        let as_operator = params.token.and_then(|token| self.site.node.net_for_operator(token));
+        as_operator.ok_or(Error::NotTheOperator)?;
         let parent =
             match params.plain("the parent must be \"latest\", a state root or a proposal's id")? {
                 Parent::Latest => node.state(node.head()?.root)?,
@@ -68,7 +65,7 @@ impl OpenProposals {
             self.with_room(|| parent.propose_block(block.clone()))?
         } else {
             let changes: Option<Changes> =
-                params.object_within("the list of changes", MAX_REQUEST_BYTES as usize)?;
+                params.own_object("the list of changes", MAX_REQUEST_BYTES as usize)?;
             let changes = changes.ok_or_else(|| Error::Params("the changes are missing".into()))?;
             self.with_room(|| parent.propose(&changes))?
         };
