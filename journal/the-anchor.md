@@ -66,8 +66,8 @@ Each asserted a rule that this entry replaces.
 | `traps/votes/handovers.rs` | Six tests that a rival handover halts nothing, and two known issues | A rival halts if either is a handover, submitted or shown; not before its date; not for a wrong root alone. |
 | `traps/floor.rs`, `losses.rs`, `outages.rs`, `headers.rs`, `network_files.rs`, `blocks/during_heals.rs`; `cli/handovers.rs`; the story `loser` | A node left a loser, a stray or another file's block by itself | It halts or waits, and leaves only after `--give-up-block` or a restart. What they asserted afterwards stays. |
 | `traps/floor.rs`, `blocks/submitted.rs`; `cli/reasons.rs`, `cli/votes.rs`; the story `halts`; the simulator's validator | A misdated block was refused | It is applied and not read, and the next goes on from it. The simulated chain misdates its own blocks. |
-| `traps/handovers.rs`, `headers.rs`, `blocks/submitted.rs`, `votes/mod.rs`; `chain/tests/validators.rs`; the story `halts` | A stray with an old date, or a retired key's block, was ignored | Only a header from the future is. An old one is evidence like any other. |
-| `chain/tests/validators.rs` | One early date shortened no trust; two known issues | Trust counts from the highest header. |
+| `traps/handovers.rs`, `headers.rs`, `blocks/submitted.rs`, `votes/mod.rs`; `chain/tests/validators/`; the story `halts` | A stray with an old date, or a retired key's block, was ignored | Only a header from the future is. An old one is evidence like any other. |
+| `chain/tests/validators/` | One early date shortened no trust; two known issues | Trust counts from the highest header. |
 | `submit_real` in `traps/blocks/mod.rs`; `questions.rs`, `votes/witnesses.rs`, `votes/mod.rs` | A node that was behind took blocks by their dates | It needs the links, which the helper hands over as `submit` does. Wrong blocks are refused earlier. |
 | `traps/handovers.rs` | Blocks before a misdated handover waited until they were stale, and came once | They are applied once linked. The first comes twice. |
 | `traps/root_source.rs` | Two tests that the engine tells a lagging source from a new branch | Deleted. The gateway judges its sources, and has such tests. |

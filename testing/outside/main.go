@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -240,8 +241,22 @@ func (n *node) getsPast(client *http.Client, c *chain, b block) bool {
 	return got.Result != nil || got.isPassed()
 }
 
-func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
-	n.goOnPastDeafPeers()
+// offerWith hands a node a block. A peer that never gets the node's blocks cannot answer for one whose parent it lacks,
+// so a node that refuses beside such a peer is given its operator's word. A node that hears no peer gets none.
+func (n *node) offerWith(client *http.Client, c *chain, b block) reply {
+	if !n.hearsDeafPeer() {
+		return n.offerOnce(client, c, b)
+	}
+	got := n.offerOnce(patient, c, b)
+	if got.Error == nil || !strings.Contains(got.Error.Message, "larkspur go-on") || !n.hearsDeafPeer() {
+		return got
+	}
+	n.expect("votes", got.Error.Code == -32020, "it refuses a block that no peer has answered for: %v", got.Error)
+	n.takesWord(b.Number - 1)
+	return n.offerOnce(client, c, b)
+}
+
+func (n *node) offerOnce(client *http.Client, c *chain, b block) (r reply) {
 	sent := now()
 	params := []any{hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)}
 	if c.signsChunks != nil && c.signsChunks(b.Number) {

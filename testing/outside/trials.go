@@ -147,18 +147,15 @@ func (n *node) takesWord(number uint64) bool {
 	return found && n.command(append(args, "--ticket", strings.TrimSpace(ticket))...).Run() == nil
 }
 
-// goOnPastDeafPeers gives the operator's word to a node that hears a peer which never gets its blocks. Such a peer
-// cannot answer for a block whose parent it lacks. A node that hears no peer gets no word, and must still refuse.
-func (n *node) goOnPastDeafPeers() {
+// hearsDeafPeer tells whether the node waits for its witnesses' answers while one of its peers never gets its blocks.
+func (n *node) hearsDeafPeer() bool {
 	for r := range n.oneWayRelays.Range {
-		if r.(*relay).isDown.Load() {
-			continue
+		if !r.(*relay).isDown.Load() {
+			s, ok := n.status()
+			return ok && s.Voting == "with_witness"
 		}
-		if s, ok := n.status(); ok && s.Voting == "with_witness" && s.Number != nil {
-			n.takesWord(*s.Number)
-		}
-		return
 	}
+	return false
 }
 
 // confirmsHead waits until the node confirms the block that it has refused.

@@ -6,6 +6,8 @@ package main
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"time"
 
 	"larkspur/outside/rand"
@@ -239,9 +241,14 @@ func (t *trial) keepsHead() {
 func leaveToCommands(l *link) {
 	n := l.joiner
 	// From 0.3.0 on, a folder says whether its node was given peers. This node has one for its last run alone.
+	n.crashAtRandom()
+	n.isOlder.Store(false)
+	_, noSign := os.Stat(filepath.Join(n.folder(), "vote.larkspur-lock"))
+	n.expect("votes", n.askBlock() == (noSign == nil), "`block` builds on an older folder exactly if that says that it had no peer")
+	n.isOlder.Store(true)
 	flags := n.flags
 	l.oneWay(n).isDown.Store(true)
-	n.restart()
+	n.start()
 	n.flags = flags
 	n.until("kept", "it has its last block", func(s status) bool { return number(s) == l.chain.head().Number })
 	n.crashAtRandom()

@@ -89,6 +89,17 @@ impl Epoch {
     pub fn parent(&self) -> B256 {
         self.restarted_from.unwrap_or(self.handover)
     }
+
+    /// The time of the restart that began it. A file that a node has renewed since does not say.
+    pub(crate) fn restart_ms(&self) -> Option<u64> {
+        let is_original = restart_hash(self.restarted_from?, self.timestamp_ms) == self.handover;
+        is_original.then_some(self.timestamp_ms)
+    }
+}
+
+/// What stands for the handover after a restart from the block with the hash `last`.
+fn restart_hash(last: B256, unix_ms: u64) -> B256 {
+    keccak256([&last[..], &unix_ms.to_be_bytes()].concat())
 }
 
 /// A chain as the eth protocol's handshake describes it. Ethereum clients drop a peer that cannot.
@@ -169,7 +180,7 @@ impl Network {
     /// skipped and the time goes into the epoch's hash, so that no header is valid under two files.
     pub fn restarted(self, last: &Header, validators: Vec<Address>, now_ms: u64) -> Self {
         let number = last.next_epoch().max(self.epoch().number).saturating_add(1);
-        let handover = keccak256([&last.hash()[..], &now_ms.to_be_bytes()].concat());
+        let handover = restart_hash(last.hash(), now_ms);
         let epoch =
             Epoch { number, handover, timestamp_ms: now_ms, restarted_from: Some(last.hash()) };
         Self { validators, epoch: Some(epoch), handovers: Vec::new(), ..self }

@@ -252,7 +252,7 @@ impl DataDir {
     pub fn read_key(&self) -> Result<Option<SecretKey>, DataDirError> {
         let path = self.key_file();
         let failed = |error| DataDirError::Io(path.clone(), error);
-        let text = match fs::read(&path) {
+        let text = match crate::key_copy::read_or_mend(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.map_err(failed)?,
         };

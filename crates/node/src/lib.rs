@@ -13,6 +13,7 @@ mod durable;
 mod equivocation;
 mod head_log;
 pub mod http;
+mod key_copy;
 mod machine;
 mod monitor;
 mod operator;

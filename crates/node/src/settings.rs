@@ -112,9 +112,9 @@ pub struct Settings {
     pub give_up_root: Option<u64>,
 
     /// Give up the node's own highest block if it has this hash, and follow the peers' chain although that is
-    /// not linked to it. The node's status names the hash when this is needed
+    /// not linked to it. The node's status names the hash when this is needed; may be repeated
     #[arg(long, value_name = "HASH")]
-    pub give_up_block: Option<B256>,
+    pub give_up_block: Vec<B256>,
 
     // It gains the time to read the store, which is 24 minutes for 180 GB at 125 MB/s. It is off because the node can
     // then say `synced` with a damaged page that it has not met yet, though no read returns one. Turn it on where

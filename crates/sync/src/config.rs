@@ -67,8 +67,8 @@ pub struct Config {
     pub named_peers: usize,
     /// Whether an earlier run has met peers. If it names none, it then listens for those for a moment before it votes.
     pub remembers_peers: bool,
-    /// The hash of the node's own highest block, if the operator gives that up.
-    pub give_up_block: Option<B256>,
+    /// The hashes of the node's own blocks that the operator gives up.
+    pub give_up_blocks: Vec<B256>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
     pub seed: u64,
 }
@@ -91,7 +91,7 @@ impl Config {
             roll_forward: RollForward::default(),
             named_peers: 0,
             remembers_peers: false,
-            give_up_block: None,
+            give_up_blocks: Vec::new(),
             seed: rand::random(),
         }
     }

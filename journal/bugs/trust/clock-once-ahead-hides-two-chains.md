@@ -22,4 +22,4 @@ A second chain that is no longer fresh stays hidden, but no node reads from it.
 ## Test
 
 `a_clock_that_was_ahead_for_the_handover_itself_hides_no_second_chain_that_goes_on`, `known_issue_a_handover_that_was_dated_ahead_hides_no_second_chain_that_has_stopped` and
-`a_clock_that_was_once_ahead_hides_no_second_chain` in `crates/chain/tests/validators.rs`.
+`a_clock_that_was_once_ahead_hides_no_second_chain` in `crates/chain/tests/validators/`.

@@ -34,4 +34,4 @@ A monotonic clock shows that the wall clock was set, and not which setting was r
 
 ## Test
 
-`a_clock_that_was_once_ahead_dates_no_network_file_in_the_future` and `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` in `crates/chain/tests/validators.rs`.
+`a_clock_that_was_once_ahead_dates_no_network_file_in_the_future` and `known_issue_a_clock_that_was_once_ahead_lengthens_no_trust` in `crates/chain/tests/validators/`.

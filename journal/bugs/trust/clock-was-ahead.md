@@ -22,4 +22,4 @@ None.
 ## Test
 
 `a_node_that_started_with_its_clock_far_ahead_follows_a_handover_once_the_clock_is_set`, in `crates/sync/tests/traps/trust.rs`;
-`a_clock_that_is_ahead_makes_a_node_forget_no_handover`, in `crates/chain/tests/validators.rs`.
+`a_clock_that_is_ahead_makes_a_node_forget_no_handover`, in `crates/chain/tests/validators/`.

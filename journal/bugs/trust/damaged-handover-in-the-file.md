@@ -23,4 +23,4 @@ The entries have a new form, which is about 14 bytes longer.
 
 ## Test
 
-`a_network_file_with_one_wrong_bit_in_its_handovers_is_refused` and `a_handover_that_is_dated_back_is_passed_from_file_to_file_for_its_whole_trust_period` in `crates/chain/tests/validators.rs`.
+`a_network_file_with_one_wrong_bit_in_its_handovers_is_refused` and `a_handover_that_is_dated_back_is_passed_from_file_to_file_for_its_whole_trust_period` in `crates/chain/tests/validators/`.

@@ -11,4 +11,4 @@ To ignore an expired file would need no list. But a node on a thief's chain woul
 
 **Cost.** 33 bytes for each handover in `validators.rlp`, in a last field that the released versions' records lack.
 
-**Test.** `a_history_counts_under_any_file_of_its_own_past_and_under_no_lookalike`, in `crates/chain/tests/validators.rs`.
+**Test.** `a_history_counts_under_any_file_of_its_own_past_and_under_no_lookalike`, in `crates/chain/tests/validators/`.

@@ -20,4 +20,4 @@ None.
 
 ## Test
 
-`a_file_from_just_after_a_handover_names_its_signers_though_its_block_has_yet_to_be_applied` in `crates/chain/tests/validators.rs`.
+`a_file_from_just_after_a_handover_names_its_signers_though_its_block_has_yet_to_be_applied` in `crates/chain/tests/validators/`.

@@ -25,5 +25,5 @@ There is a new call, `larkspur_handovers`.
 
 ## Test
 
-`a_network_file_passes_on_very_many_handovers` in `crates/chain/tests/validators.rs`, and
+`a_network_file_passes_on_very_many_handovers` in `crates/chain/tests/validators/`, and
 `the_first_network_file_joins_from_a_later_one_after_many_handovers_of_the_largest_set` in `crates/node/tests/cli/handovers.rs`.

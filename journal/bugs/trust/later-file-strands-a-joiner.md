@@ -23,4 +23,4 @@ The network file has a new key, which may be left out, and grows by each handove
 
 ## Test
 
-`the_first_network_file_joins_from_a_peer_that_began_with_a_later_one` in `crates/node/tests/cli/handovers.rs`, and `a_network_file_passes_on_the_handovers_of_one_trust_period` in `crates/chain/tests/validators.rs`.
+`the_first_network_file_joins_from_a_peer_that_began_with_a_later_one` in `crates/node/tests/cli/handovers.rs`, and `a_network_file_passes_on_the_handovers_of_one_trust_period` in `crates/chain/tests/validators/`.

@@ -28,4 +28,4 @@ The format of `validators.rlp` changed. `/status` can wait up to a second when a
 ## Test
 
 `two_fresh_headers_for_one_number_stop_reads_also_after_a_crash` and `a_node_that_has_said_equivocation_says_so_after_a_crash…`, in
-`crates/node/tests/cli/trust.rs`; `a_later_file_of_the_same_epoch_does_not_end_the_proof_of_two_chains`, in `crates/chain/tests/validators.rs`.
+`crates/node/tests/cli/trust.rs`; `a_later_file_of_the_same_epoch_does_not_end_the_proof_of_two_chains`, in `crates/chain/tests/validators/`.

@@ -25,4 +25,4 @@ A file overrules a false handover only if it is from that much later. After a fo
 ## Test
 
 `a_file_from_just_before_a_handover_costs_a_node_whose_clock_is_slow_no_confirmed_block` in `crates/sync/tests/traps/network_files.rs`, and
-`a_header_that_is_dated_a_little_ahead_does_not_contradict_the_file_from_after_its_epoch` and `a_file_does_not_overrule_a_handover_for_a_clock_as_slow_as_the_node_allowed` in `crates/chain/tests/validators.rs`.
+`a_header_that_is_dated_a_little_ahead_does_not_contradict_the_file_from_after_its_epoch` and `a_file_does_not_overrule_a_handover_for_a_clock_as_slow_as_the_node_allowed` in `crates/chain/tests/validators/`.

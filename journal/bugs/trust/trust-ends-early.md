@@ -21,4 +21,4 @@ None.
 
 ## Test
 
-`a_fresh_header_from_before_a_misdated_handover_renews_the_trust_whichever_comes_first` in `crates/chain/tests/validators.rs`, and that seed in `testing/simulator/src/tests/`.
+`a_fresh_header_from_before_a_misdated_handover_renews_the_trust_whichever_comes_first` in `crates/chain/tests/validators/`, and that seed in `testing/simulator/src/tests/`.

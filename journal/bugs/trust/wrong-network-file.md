@@ -32,6 +32,6 @@ file that a node never ran under, and whose handovers it has forgotten, no longe
 ## Test
 
 `a_wrong_network_file_is_not_trusted_once_the_right_one_is_back_and_costs_no_handover` and `a_network_file_from_the_future_is_refused`, in
-`crates/node/tests/cli/trust.rs`. In `crates/chain/tests/validators.rs`, the five from `a_history_from_a_wrong_file_counts_under_no_other…` on.
+`crates/node/tests/cli/trust.rs`. In `crates/chain/tests/validators/`, the five from `a_history_from_a_wrong_file_counts_under_no_other…` on.
 
 The first reproductions with a file from the future cannot start their node any more. They were run with that file dated a minute ahead.

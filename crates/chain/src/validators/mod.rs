@@ -6,8 +6,8 @@
 //! office. Within that period a second chain is an equivocation, and nothing is trusted again until
 //! the operator gives a newer network file.
 //!
-//! Trust counts from the date of the highest header, so the next header corrects a wrong date. A header that is
-//! dated in the future counts for nothing until then, unless it is a handover.
+//! Trust counts from the date of the highest header, so the next header corrects a wrong date. Only a fresh header
+//! shortens trust. A header that is dated in the future counts for nothing until then, unless it is a handover.
 
 mod earlier;
 mod known;
@@ -245,25 +245,29 @@ impl ValidatorHistory {
             && header.timestamp_ms <= now_ms
             && self.verdict(header) == Verdict::Vouched
         {
-            self.note_in_office(header, now_ms);
+            self.note_in_office(header, now_ms, Duration::ZERO);
         }
     }
 
     /// Counts trust from the date of `header`, if that is the highest of the newest epoch.
-    fn note_in_office(&mut self, header: &TrustedHeader, now_ms: u64) {
+    fn note_in_office(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) {
         let known = &mut self.known;
         let order = |header: &Header| (header.number, header.timestamp_ms);
-        if known.latest.as_ref().is_some_and(|last| order(last) > order(header)) {
+        let higher = known.latest.as_ref().filter(|last| order(last) > order(header));
+        // A higher header whose date was too early to count must not keep trust from being renewed.
+        if higher.is_some_and(|it| it.timestamp_ms >= known.seen_ms) {
             return;
         }
         let seen_ms = header.timestamp_ms.min(now_ms);
-        // Every joiner passes each handover, so one that is dated too early must not end trust.
-        if header.is_handover() || !header.is_signed() {
-            known.seen_ms = known.seen_ms.max(seen_ms);
+        known.seen_ms = known.seen_ms.max(seen_ms);
+        if higher.is_some() || header.is_handover() || !header.is_signed() {
             return;
         }
-        known.seen_ms = seen_ms;
         known.latest = Some(header.clone());
+        // Our clock vouches for a fresh header's date, so a later date came from a clock that was ahead.
+        if is_fresh(header, now_ms, drift) {
+            known.seen_ms = seen_ms;
+        }
         // No set retired after its heirs were in office.
         if known.retired_ms.last().is_some_and(|last| *last > known.seen_ms) {
             for retired_ms in Arc::make_mut(&mut known.retired_ms) {
@@ -279,7 +283,7 @@ impl ValidatorHistory {
             return false;
         }
         if age(now_ms, header.timestamp_ms) <= drift {
-            self.note_in_office(header, now_ms);
+            self.note_in_office(header, now_ms, drift);
         }
         // A handover counts whatever its time, or a chain that has one could never be followed.
         if header.is_handover() {

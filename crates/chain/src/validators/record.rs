@@ -54,10 +54,15 @@ impl ValidatorHistory {
             && self.set_aside_with(header).any(|other| self.rules_out(other))
     }
 
-    /// Whether `header` is of a history that began with a later network file than the present one.
-    pub(super) fn is_of_a_later_file(&self, header: &Header) -> bool {
-        self.set_aside_with(header)
-            .any(|other| other.first_since_ms > self.network.epoch().timestamp_ms)
+    /// Whether the saved histories show that the line of `header` began before the network file's restart.
+    pub(super) fn began_before_restart(&self, header: &Header) -> bool {
+        let file = self.network.epoch();
+        let Some(restart_ms) = file.restart_ms() else { return false };
+        let is_later = |other: &Known| {
+            other.first_since_ms > restart_ms
+                || (other.began_with_restart && other.first_epoch > file.number)
+        };
+        self.set_aside_with(header).next().is_some() && !self.set_aside_with(header).any(is_later)
     }
 
     /// The histories that are set aside, and have the epoch of `header`.

@@ -18,13 +18,13 @@ pub enum Verdict {
 }
 
 impl ValidatorHistory {
-    /// Whether the network file restarts the chain, and `header`, which is on our disk, is from before that restart.
-    /// An old file that is put back says nothing of the blocks of a later file, since its author had not seen those.
+    /// Whether the network file restarts the chain, and `header`, which is on our disk, is known to be from before that
+    /// restart. An old file that is put back says nothing of the blocks of a later one, since its author had not seen those.
     pub fn is_before_restart(&self, header: &TrustedHeader) -> bool {
         let file = self.network.epoch();
         file.restarted_from.is_some_and(|last| last != header.hash())
             && header.handover != file.handover
-            && !self.is_of_a_later_file(header)
+            && (header.epoch == 0 || self.began_before_restart(header))
             && (header.epoch <= file.number || self.is_of_another_line(header))
     }
 

@@ -110,7 +110,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,
-        give_up_block: settings.give_up_block,
+        give_up_blocks: settings.give_up_block.clone(),
         ..Config::new(network.clone())
     }
 }

@@ -189,6 +189,7 @@ impl Node {
         let supervisor = supervisor.map_err(|error| StartError::Store(datadir.state(), error))?;
 
         let key = key.map_or_else(|| datadir.key(), Ok)?;
+        crate::key_copy::keep(&datadir.key_file());
         let vote_lock = VoteLock::new(datadir.clone(), !named.is_empty());
         let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());

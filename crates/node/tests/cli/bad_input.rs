@@ -146,6 +146,16 @@ fn a_data_folder_of_the_first_format_is_refused_with_advice_and_not_touched() {
 }
 
 #[test]
+fn a_node_keeps_its_identity_when_the_sector_of_its_key_is_lost() {
+    let place = Place::new();
+    place.start(RUN).stop();
+    let key = fs::read(place.path("data/node.key")).unwrap();
+    fs::write(place.path("data/node.key"), [0; 64]).unwrap();
+    place.start(RUN).stop();
+    assert_eq!(fs::read(place.path("data/node.key")).unwrap(), key);
+}
+
+#[test]
 fn a_broken_key_is_refused_and_nothing_is_touched() {
     let place = Place::new();
     place.start(RUN).stop();

@@ -48,17 +48,15 @@ impl Store {
     /// Those of the unchecked blocks that go on from what is in the log.
     fn waiting_blocks(&self) -> &[(TrustedHeader, Bytes)] {
         let blocks = &self.unchecked.blocks;
-        // After two headers for one number, peers' blocks may name the other as their parent.
-        let after = |parent: &TrustedHeader| {
-            blocks
-                .iter()
-                .position(|(header, _)| header.number.checked_sub(1) == Some(parent.number))
+        let position = self.position();
+        let child_of =
+            |base: &TrustedHeader| blocks.iter().position(|it| it.0.parent == base.hash());
+        // After two headers for one number, peers' blocks may name the rival of the last written one as their parent.
+        let after_written = || {
+            let written = position.progress().written_to.filter(|_| position.head().is_none())?;
+            blocks.iter().position(|it| it.0.number.checked_sub(1) == Some(written.number))
         };
-        let written_to = self.position().progress().written_to;
-        let first = match self.position().head() {
-            Some(head) => after(head).filter(|first| blocks[*first].0.parent == head.hash()),
-            None => self.position().base().into_iter().chain(&written_to).find_map(after),
-        };
+        let first = position.base().and_then(child_of).or_else(after_written);
         first.map_or(&[], |first| &blocks[first..])
     }
 

@@ -25,8 +25,8 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, Bytes};
 use larkspur_chain::{
-    Distrust, Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted,
-    ValidatorHistory, Verdict,
+    Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
+    Verdict,
 };
 use larkspur_store::{NextBlock, SavedBlock};
 use larkspur_wire::PeerId;
@@ -103,7 +103,14 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub(crate) fn new(config: &Config, validators: ValidatorHistory) -> Self {
+    pub(crate) fn new(config: &Config, mut validators: ValidatorHistory) -> Self {
+        // A halted node believes no header, and peers show theirs before its store is open.
+        let own_side = validators.equivocation().map(|proof| &proof.first);
+        if own_side
+            .is_some_and(|it| !it.is_handover() && config.give_up_blocks.contains(&it.hash()))
+        {
+            validators.forget_two_chains();
+        }
         let blocks = Blocks::default();
         let freshness = Freshness(config.max_age());
         let headers = Headers::new(config.network.retained_roots, freshness);
@@ -113,7 +120,7 @@ impl Chain {
         }
         let standing = Standing {
             follows_source: config.network.validators.is_empty(),
-            given_up: config.give_up_block,
+            given_up: config.give_up_blocks.clone(),
             ..Standing::default()
         };
         let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
@@ -212,13 +219,6 @@ impl Chain {
                         .known
                         .anchor()
                         .is_some_and(|anchor| anchor.epoch == header.epoch && **anchor != *header)))
-    }
-
-    /// Whether the date of `header` would end all trust, were it the highest.
-    pub(crate) fn would_end_trust(&self, header: &TrustedHeader) -> bool {
-        let mut validators = self.known.validators.clone();
-        validators.record(header, self.known.unix_ms, self.freshness.0)
-            && matches!(validators.distrust(self.known.unix_ms), Some(Distrust::Expired(_)))
     }
 
     /// Whether the signers of `header` are those who were to sign after `parent`.
@@ -339,6 +339,11 @@ impl Chain {
         } else if is_sound {
             if source == Source::News {
                 self.known.headers.drop_impossible(&header, self.floor(), unix_ms);
+                self.blocks.retain(|old| {
+                    old.number != header.number
+                        || old.hash() == header.hash()
+                        || !self.would_stop_reads(old)
+                });
             }
             let parent = self.blocks.parent_of(&header);
             self.known.headers.insert_signed(header, unix_ms);

@@ -133,12 +133,23 @@ impl Chain {
         self.is_abandoned(header) || self.headers().has_other_child(header, self.known.unix_ms)
     }
 
+    /// Whether `header` would take the node from a fresh root to one that cannot be read, and may be a block that was
+    /// refused for its date. It waits until it has a signed child, or its parent is stale too.
+    pub(super) fn would_stop_reads(&self, header: &TrustedHeader) -> bool {
+        let is_fresh = |header: &TrustedHeader| self.freshness.admits(header, self.known.unix_ms);
+        !is_fresh(header)
+            && header.number > self.floor()
+            && header.is_signed()
+            && self.headers().parent_of(header).is_some_and(is_fresh)
+            && self.headers().child_of(header).is_none()
+    }
+
     /// Whether a heal may go toward `header`.
     fn may_heal_to(&self, header: &TrustedHeader) -> bool {
         let is_reachable = match self.known.relate_to_anchor(header) {
             None => !self.has_lost(header),
             Some(Relation::Same) => return true,
-            Some(Relation::Descendant) => true,
+            Some(Relation::Descendant) => !self.would_stop_reads(header),
             Some(Relation::Unlinked(_)) => self.is_crossing,
             Some(Relation::Ancestor | Relation::Conflict) => false,
         };
@@ -201,7 +212,7 @@ impl Chain {
                 return Vec::new();
             }
             // The others have a signed child, so none of them is merely a refused block.
-            if self.awaits_link(last) {
+            if self.awaits_link(last) || self.would_stop_reads(last) {
                 astray = Some(linked - 1);
             }
         } else if let Some((first, _)) = blocks.first() {

@@ -33,13 +33,16 @@ impl Chain {
         let judged = |own: &TrustedHeader| (own.clone(), self.known.validators.verdict(own));
         self.known.standing.base = resume.held.position.base().map(judged);
         self.known.standing.lost = resume.lost.as_ref().map(judged);
-        let highest = self.known.standing.declared().next().map(|(highest, _)| highest.hash());
         // What the node knows of the chain that is given up goes with it.
-        let is_given_up = highest.is_some() && highest == self.known.standing.given_up;
-        if is_given_up {
+        let standing = &self.known.standing;
+        let is_given_up =
+            standing.declared().next().is_some_and(|(it, _)| standing.is_given_up(it));
+        if is_given_up && self.known.anchor().is_none() {
             self.known.validators.forget_two_chains();
             self.known.equivocations = Equivocations::default();
             self.unannounced.clear();
+        }
+        if is_given_up {
             self.saved_blocks.clear();
         }
         self.resume_links(resume);

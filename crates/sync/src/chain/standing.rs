@@ -18,8 +18,8 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// The same for the highest header that it has declared, if damage has cost it that.
     pub lost: Option<(TrustedHeader, Verdict)>,
-    /// The hash of the block that the operator has given up.
-    pub given_up: Option<B256>,
+    /// The hashes of the blocks that the operator has given up.
+    pub given_up: Vec<B256>,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,
     /// The numbers of the store's tip, unless validators signed that, and of its next block to roll forward with,
@@ -33,11 +33,9 @@ impl Standing {
         self.lost.iter().chain(&self.base)
     }
 
-    /// Whether the operator has given up `header`. A base that damage has left below the named block goes with it.
-    fn is_given_up(&self, header: &TrustedHeader) -> bool {
-        let mut own = self.declared().map(|(own, _)| own.hash());
-        self.given_up == Some(header.hash())
-            || (own.next() == self.given_up && own.next() == Some(header.hash()))
+    /// Whether the operator has given up `header`.
+    pub(super) fn is_given_up(&self, header: &TrustedHeader) -> bool {
+        self.given_up.contains(&header.hash())
     }
 }
 

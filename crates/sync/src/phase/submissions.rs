@@ -53,11 +53,6 @@ pub enum Rejection {
     /// Another signed header, with this hash, has its number.
     #[error("the validators have already signed another header for that number, {0}")]
     Equivocation(B256),
-    /// The header is dated over a trust period ago, so no node would trust a later one.
-    #[error(
-        "its timestamp is over a trust period ago: check the clocks of this node and of its maker"
-    )]
-    ImpossibleTime,
     /// The node has a proof of two chains.
     #[error(
         "this node has halted, since the validators have signed two chains: see `larkspur status`"
@@ -179,12 +174,12 @@ impl Submission {
             _ if is_shown && target.has_base && lacks_word() => unheard,
             _ if is_shown => Vote::Write,
             CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
+            CatchUp::Behind(_) if may_wait && chain.is_fetching_links() => Vote::Ask,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
             CatchUp::NotHeard | CatchUp::Behind(_) if !target.has_base => Vote::Write,
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
                 let may_hear_soon = is_coming
-                    || chain.is_fetching_links()
                     || chain.expects_an_answer(question)
                     || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
                 if may_wait && may_hear_soon {
@@ -248,7 +243,6 @@ impl Submission {
             _ if target.has_checked(header, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
-            _ if parent.is_some() && chain.would_end_trust(header) => Rejection::ImpossibleTime,
             _ if !chain.is_by_successors(header, parent?) || chain.would_distrust(header) => {
                 Rejection::OutOfOffice
             }

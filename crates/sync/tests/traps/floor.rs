@@ -44,21 +44,61 @@ pub(crate) fn assert_keeps(joiner: &Joiner, header: &TrustedHeader) {
 }
 
 #[test]
-fn a_misdated_block_is_applied_and_not_read_and_the_next_goes_on_from_it() {
-    for (timestamp_ms, is_submitted) in [(0, true), (0, false), (u64::MAX, true), (u64::MAX, false)]
-    {
+fn a_misdated_block_that_is_submitted_is_applied_and_not_read_and_the_next_goes_on_from_it() {
+    for timestamp_ms in [0, u64::MAX] {
         let (mut joiner, mut chain) = left_behind();
         date(&mut chain, &[100_000, timestamp_ms, 100_001]);
         joiner.unix_ms = 100_000;
         for number in 1..=3 {
-            match is_submitted {
-                true => submit_real(&mut joiner, &chain, number).unwrap(),
-                false => follow(&mut joiner, &chain, number),
-            }
+            submit_real(&mut joiner, &chain, number).unwrap();
             joiner.turn(&chain, |_| false);
             assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[number]));
             assert_eq!(joiner.synced_at(), (number != 2).then(|| chain.headers[number].clone()));
             joiner.crash();
+        }
+    }
+}
+
+/// A follower at the fresh block 1, whose peer has offered it a block 2 with this date, and that root.
+fn offered_a_misdated_block(timestamp_ms: u64) -> (Joiner, Chain) {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[100_000, timestamp_ms, 104_000]);
+    (joiner.unix_ms, chain.offers_blocks) = (100_000, true);
+    follow(&mut joiner, &chain, 1);
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &Gossip::Holding { roots: None, blocks: Some(2..=2), state_bytes: None });
+    meet_peer_at(&mut joiner, &mut chain, 2);
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
+    (joiner, chain)
+}
+
+#[test]
+fn a_peers_misdated_block_displaces_no_fresh_root_and_is_applied_with_its_child_or_once_that_root_is_stale()
+ {
+    for (timestamp_ms, has_child) in [(0, true), (0, false), (u64::MAX, true), (u64::MAX, false)] {
+        let (mut joiner, chain) = offered_a_misdated_block(timestamp_ms);
+        if !has_child {
+            joiner.unix_ms = 109_000;
+            joiner.run_for(&chain, A_WHILE, |_| true);
+            assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[2]));
+            assert_eq!(joiner.synced_at(), None);
+            joiner.crash();
+        }
+        follow(&mut joiner, &chain, 3);
+        joiner.run_for(&chain, A_WHILE, |_| true);
+        assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[3]));
+    }
+}
+
+#[test]
+fn a_peer_does_not_halt_a_follower_with_a_block_that_the_validators_have_replaced_for_its_date() {
+    for timestamp_ms in [0, u64::MAX] {
+        let (mut joiner, mut chain) = offered_a_misdated_block(timestamp_ms);
+        [5, 6].into_iter().for_each(|peer| joiner.disconnect(peer));
+        date(&mut chain, &[100_000, 100_001, 100_002]);
+        for number in [2, 3] {
+            follow(&mut joiner, &chain, number);
+            assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[number]));
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::votes::hear_of;
 const RESTARTS: [fn(&mut Joiner); 3] = [|_| {}, Joiner::crash, restore_a_backup];
 
 /// The time of the second chain.
-const LATER_MS: u64 = 900_000;
+pub(crate) const LATER_MS: u64 = 900_000;
 
 fn restore_a_backup(joiner: &mut Joiner) {
     joiner.restart(|disk| {
@@ -26,7 +26,7 @@ fn restore_a_backup(joiner: &mut Joiner) {
 }
 
 /// A node that has followed or confirmed the blocks up to `last`.
-fn at_block(last: usize, has_confirmed: bool) -> (Joiner, Chain) {
+pub(crate) fn at_block(last: usize, has_confirmed: bool) -> (Joiner, Chain) {
     let (mut joiner, chain) = left_behind();
     for number in 1..=last {
         match has_confirmed {
@@ -38,14 +38,14 @@ fn at_block(last: usize, has_confirmed: bool) -> (Joiner, Chain) {
 }
 
 /// Has the validators sign blocks 1 to 4 again, `later_ms` after the first time, and go on to block 12.
-fn sign_a_second_chain(joiner: &mut Joiner, chain: &mut Chain, later_ms: u64) {
+pub(crate) fn sign_a_second_chain(joiner: &mut Joiner, chain: &mut Chain, later_ms: u64) {
     date(chain, &[later_ms; 4]);
     (joiner.unix_ms, chain.unix_ms) = (later_ms, later_ms);
     (5..=12).for_each(|step| chain.change_every(step));
 }
 
 /// It keeps `last` and its proof over a restart, reads and confirms nothing, and shows the proof to a new peer.
-fn assert_halts_at(joiner: &mut Joiner, chain: &Chain, last: &TrustedHeader) {
+pub(crate) fn assert_halts_at(joiner: &mut Joiner, chain: &Chain, last: &TrustedHeader) {
     for _ in 0..2 {
         assert!(joiner.is_halted());
         assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(last), None));
@@ -178,7 +178,7 @@ fn without_links(exchange: &mut Exchange) -> bool {
 }
 
 /// Connects peer 5, which holds the chain's newest root and shows only that header.
-fn connect_at_head(joiner: &mut Joiner, chain: &Chain) {
+pub(crate) fn connect_at_head(joiner: &mut Joiner, chain: &Chain) {
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
     let roots = Some(chain.window.clone());

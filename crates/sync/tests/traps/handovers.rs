@@ -333,4 +333,7 @@ fn blocks_that_a_misdated_handover_links_to_are_applied_without_a_later_head() {
     joiner.run_for(&chain, Duration::from_secs(2), &mut send);
     assert_eq!(joiner.store().base().unwrap().number, 2);
     assert_eq!(copies, 3, "only block 1 comes before its link, and so comes again");
+    assert_eq!(joiner.synced_at().map(|it| it.number), Some(2));
+    joiner.unix_ms += joiner.config.max_age().as_millis() as u64;
+    assert_eq!(joiner.synced_at(), None);
 }

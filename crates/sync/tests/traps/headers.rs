@@ -62,9 +62,13 @@ fn a_declared_header_with_an_impossible_time_gives_way_to_a_fresh_one_once_it_is
     joiner.run_for(&chain, std::time::Duration::from_secs(20), |_| true);
     assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(&wrong), None));
     joiner.give_up(&wrong);
+    joiner.announced.clear();
     joiner.finish(&chain);
     joiner.turn(&chain, |_| true);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    joiner.connect_quietly(CARRIER);
+    joiner.turn(&chain, |_| true);
+    assert!(joiner.announced.contains(&(CARRIER, **chain.head())));
 }
 
 #[test]

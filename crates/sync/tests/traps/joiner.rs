@@ -203,8 +203,13 @@ impl Joiner {
 
     /// Starts again with its operator's word that `block` is given up.
     pub(crate) fn give_up(&mut self, block: &TrustedHeader) {
-        self.config.give_up_block = Some(block.hash());
+        self.config.give_up_blocks.push(block.hash());
         self.crash_with_its_history();
+    }
+
+    /// Has the store of a node that has just started open only after all that has been handed in since.
+    pub(crate) fn open_late(&mut self) {
+        self.events.rotate_left(2);
     }
 
     pub(crate) fn is_halted(&self) -> bool {

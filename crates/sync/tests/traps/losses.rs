@@ -90,19 +90,20 @@ pub(crate) fn lose_the_end_of_the_log(joiner: &mut Joiner, kept: &[PathBuf]) {
     });
 }
 
-/// After the loss of `mark` and of all files of the log but those `kept`, it knows of block `confirmed`.
+/// After the loss of `mark` and of all files of the log but those `kept`, it knows that it has confirmed block
+/// `confirmed`, and has been at block `highest`.
 fn assert_does_not_go_back(
     joiner: &mut Joiner,
     chain: &mut Chain,
     kept: &[PathBuf],
-    confirmed: u64,
+    (confirmed, highest): (u64, u64),
 ) {
     (0..2).for_each(|peer| joiner.disconnect(peer));
     lose_the_end_of_the_log(joiner, kept);
-    assert!(joiner.store().lost_base().is_some_and(|lost| lost.number >= confirmed));
-    assert!(joiner.store().submitted().unwrap().is_some_and(|it| it.header.number >= confirmed));
+    assert_eq!(joiner.store().lost_base().map(|lost| lost.number), Some(highest));
+    assert_eq!(joiner.store().submitted().unwrap().map(|it| it.header.number), Some(confirmed));
     meet_peer_at(joiner, chain, 0);
-    assert!(joiner.synced_at().is_none_or(|synced| synced.number >= confirmed));
+    assert!(joiner.synced_at().is_none_or(|synced| synced.number >= highest));
 }
 
 #[test]
@@ -122,7 +123,7 @@ fn a_block_that_was_confirmed_when_the_node_had_passed_it_is_not_forgotten_with_
             joiner.run(&chain, |_| true, |joiner| joiner.store().is_healing_over_base());
         }
         assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-        assert_does_not_go_back(&mut joiner, &mut chain, &kept, 1);
+        assert_does_not_go_back(&mut joiner, &mut chain, &kept, (1, 2));
     }
 }
 
@@ -141,7 +142,7 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
     joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + room));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.disk.set_capacity(None);
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 1);
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (1, 1));
 }
 
 #[test]
@@ -151,7 +152,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
     let kept = log_files(&joiner.disk);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     (1..=2).for_each(|number| lose_saved_block(&joiner, &chain.headers[number]));
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 3);
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (3, 3));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     assert_eq!(joiner.store().lost_base().map(|it| it.number), Some(3));
 
@@ -187,13 +188,14 @@ fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
 #[test]
 fn a_confirmed_block_is_not_forgotten_when_a_later_one_loses_to_another_of_its_number() {
     let (mut joiner, mut chain, kept) = past_a_loser(1);
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 1);
+    // The winner has taken the place of the confirmed block in the record.
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
 }
 
 #[test]
 fn a_confirmed_number_is_not_forgotten_when_its_block_loses_to_another() {
     let (mut joiner, mut chain, kept) = past_a_loser(2);
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, 2);
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
 }
 
 #[test]
@@ -247,7 +249,7 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
             joiner.disconnect(5);
 
             joiner.disk = between;
-            assert_does_not_go_back(&mut joiner, &mut chain, &kept, 2);
+            assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
             joiner.disconnect(5);
         }
     }

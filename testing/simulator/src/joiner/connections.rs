@@ -23,6 +23,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A connection that is paused looks again after this long.
 const PAUSE_RECHECK: Duration = Duration::from_millis(250);
 
+/// The documented time that peers have to link a node's block to the head.
+const TIME_FOR_LINKS: Duration = Duration::from_secs(10);
+
 impl Joiner {
     /// Charges `other` for a handshake. Returns false if it has to wait.
     pub(crate) fn takes_handshake(&mut self, other: End, env: &mut Env<'_>) -> bool {
@@ -55,6 +58,7 @@ impl Joiner {
             if env.setup.timed.is_none() && !self.is_honest(link, env) {
                 self.waste.insert(link, Waste::default());
             }
+            self.admitted_at.insert(link, env.time.now());
             let (lark, subnet) = (env.links.speaks_lark(link), host.subnet());
             self.tell(
                 EngineEvent::Connected(link, Connection { lark, subnet, dialled: !inbound }),
@@ -77,6 +81,7 @@ impl Joiner {
 
     pub(crate) fn on_closed(&mut self, link: PeerId, env: &mut Env<'_>) {
         self.waste.remove(&link);
+        self.admitted_at.remove(&link);
         if let Some(process) = &mut self.process
             && process.network_mut().has(link)
         {
@@ -288,6 +293,17 @@ impl Joiner {
     }
 
     /// Whether an honest machine is at the other end. One that has gone is not judged.
+    /// Whether an honest server that speaks lark has been connected, with no fault on this machine, for the time that
+    /// peers get to send headers.
+    pub(super) fn has_honest_server(&self, env: &Env<'_>) -> bool {
+        self.admitted_at.iter().any(|(link, since)| {
+            env.time.now() >= self.troubled_until().max(*since) + TIME_FOR_LINKS
+                && matches!(env.links.opposite(*link, End::Joiner(self.index)), Some(End::Peer(_)))
+                && self.is_honest(*link, env)
+                && env.links.speaks_lark(*link)
+        })
+    }
+
     fn is_honest(&self, link: PeerId, env: &Env<'_>) -> bool {
         match env.links.opposite(link, End::Joiner(self.index)) {
             Some(End::Peer(peer)) => env.setup.peers[peer].behaviour == Behaviour::Honest,

@@ -79,9 +79,12 @@ pub(super) struct Overdraft {
 }
 
 impl Overdraft {
-    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact.
-    pub(super) fn observe(&mut self, store: &Store, rests: bool) {
-        let kept_root = store.reader().disk_use().and_then(|it| it.kept_root.or(it.lost_root));
+    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact. Only a disk that
+    /// `was_harmed` can have lost a root.
+    pub(super) fn observe(&mut self, store: &Store, rests: bool, was_harmed: bool) {
+        let disk_use = store.reader().disk_use();
+        let kept_root =
+            disk_use.and_then(|it| it.kept_root.or(it.lost_root.filter(|_| was_harmed)));
         if kept_root.is_some() || rests {
             self.kept_root = kept_root;
         }

@@ -93,6 +93,11 @@ impl ActiveFaults {
         self.has_harmed_data |= !file.ends_with("mark") && !file.ends_with("index");
     }
 
+    /// Whether its data has ever been damaged, or a call to its disk has failed.
+    pub(super) fn was_harmed(&self) -> bool {
+        self.has_harmed_data || self.has_had_io_errors
+    }
+
     /// Whether damage may cost it a root that it has held. That to the mark or the snapshot may not.
     pub(super) fn may_lose_roots(&self) -> bool {
         self.has_harmed_data && !self.is_sound()

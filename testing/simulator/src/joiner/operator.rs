@@ -25,7 +25,7 @@ pub(super) struct Operator {
     network: Option<Network>,
     /// The time of the root that the node was synced at when it last saved its history.
     synced_ms: Option<u64>,
-    /// The node's base and its highest block, when it last gave those up. The highest stays in the settings, as it would
+    /// The node's base and its highest block, when it last gave those up. They stay in the settings, as they would
     /// in a unit file.
     pub(super) given_up: Vec<B256>,
 }

@@ -6,10 +6,12 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_adversary::Behaviour;
 use larkspur_chain::TrustedHeader;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Repair, Store};
 use larkspur_sync::ChainReader;
+use larkspur_wire::{Encoding, Request, Response};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -30,6 +32,10 @@ pub(super) struct Subject<'a> {
     pub(super) is_sound: bool,
     /// Whether such rot may cost it a root that it has held.
     pub(super) may_lose_roots: bool,
+    /// Whether the run has ever harmed its data.
+    pub(super) was_harmed: bool,
+    /// Whether it has had a connection to an honest server for as long as peers get to send headers.
+    pub(super) has_honest_server: bool,
     /// Whether its disk has little or no room.
     pub(super) is_full: bool,
     /// The blocks that its operator has last given up.
@@ -75,7 +81,7 @@ impl Watch {
         self.latest = store.reader().latest().map(|(header, _)| header);
         self.was_complete = store.head().is_some();
         self.may_be_at_mark = it.is_full;
-        self.overdraft.observe(store, false);
+        self.overdraft.observe(store, false, it.was_harmed);
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
@@ -262,17 +268,23 @@ impl Watch {
 }
 
 /// Promise 3: its floor is replaced only by a header that descends from it. The one exception is a node that has
-/// confirmed nothing, and has found no peer with the headers between.
+/// confirmed nothing, lacks the headers between, and has had no honest server with those.
 fn descends(
     floor: &TrustedHeader,
     next: &TrustedHeader,
     it: &Subject<'_>,
     env: &Env<'_>,
 ) -> Verdict {
+    let are_links_served = || {
+        let request = Request::GetAncestors { block: next.block_ref(), bytes: u64::MAX };
+        let answer = env.chain.replica(Behaviour::Honest).answer(&request, Encoding::Packed);
+        matches!(answer, Response::Ancestors(run) if run.len() as u64 >= next.number - floor.number)
+    };
     let has_crossed_a_gap = || {
         !it.has_confirmed
             && next.number > floor.number
             && it.known.hash_at(floor.number, next).is_none()
+            && !(it.has_honest_server && are_links_served())
     };
     promise(3, env.chain.leads_to(floor, next) || has_crossed_a_gap(), || {
         format!(

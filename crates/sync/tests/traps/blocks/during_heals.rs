@@ -76,7 +76,7 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 
 /// What a crash leaves of the highest header that the node knew.
 #[derive(Clone, Copy, PartialEq)]
-enum Head {
+pub(super) enum Head {
     Remembered,
     Forgotten,
 }
@@ -93,7 +93,7 @@ impl Head {
 }
 
 /// Until it is restarted, a node has the chain's headers, and refuses any other.
-fn restarted_without_its_root(head: Head) -> (Joiner, Chain) {
+pub(super) fn restarted_without_its_root(head: Head) -> (Joiner, Chain) {
     let (mut joiner, chain) = half_healed_for_good(2).unwrap();
     joiner.store().reader().checkpoint().unwrap();
     head.crash(&mut joiner);

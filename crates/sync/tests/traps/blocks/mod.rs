@@ -1,6 +1,7 @@
 //! Blocks that validators submit, and blocks that turn up after a heal has begun.
 
 mod during_heals;
+mod rivals;
 mod submitted;
 
 use alloy_primitives::Bytes;

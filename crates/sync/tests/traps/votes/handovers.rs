@@ -62,10 +62,20 @@ fn a_handover_with_a_wrong_root_is_refused_and_halts_nothing_by_itself() {
 }
 
 #[test]
-fn a_block_whose_date_would_end_all_trust_is_refused() {
-    let (mut joiner, chain) = with_a_trust_period();
-    joiner.unix_ms = 1_000_000_000;
-    let dated_back = chain.sign(Header { timestamp_ms: 0, ..*chain.headers[2] });
-    assert_eq!(submit(&mut joiner, &chain, dated_back), Err(Rejection::ImpossibleTime));
-    assert_eq!(joiner.engine.chain().distrust(joiner.unix_ms), None);
+fn a_block_that_is_dated_a_trust_period_too_early_ends_no_trust() {
+    for is_submitted in [true, false] {
+        let (mut joiner, mut chain) = with_a_trust_period();
+        date(&mut chain, &[900_000, 0, 1_000_000_000]);
+        joiner.unix_ms = 1_000_000_000;
+        for number in [2, 3] {
+            match is_submitted {
+                true => submit_real(&mut joiner, &chain, number).unwrap(),
+                false => follow(&mut joiner, &chain, number),
+            }
+            joiner.crash_with_its_history();
+            joiner.turn(&chain, |_| false);
+            assert_eq!(joiner.engine.chain().distrust(joiner.unix_ms), None);
+        }
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[3]));
+    }
 }

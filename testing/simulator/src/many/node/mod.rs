@@ -131,7 +131,7 @@ impl Node {
         let setup = env.plan.setup_of(&env.plan.machines[place], engine_seed);
         let settings = Settings {
             network: env.chain.network.clone(),
-            give_up_block: None,
+            give_up_blocks: Vec::new(),
             id: env.ids[place],
             peers_seed,
         };
