@@ -46,7 +46,7 @@ The note of the last block's date was meant to go. It stays for `block` without 
 
 ## Older bugs whose scripts no longer run
 
-Twenty scripts for fixed bugs can no longer stage their fault, most because a key refuses to sign twice. These tests stage the same faults. Most were there already. The traps and the outside check sign with a test key directly, and the tests in `cli/` give the key a new record.
+Twenty scripts for fixed bugs can no longer stage their fault, most because a key refuses to sign twice. These tests stage the same faults. Most were there already. Each test's body has been read beside its script's description (model-labelled). The traps and the outside check sign with a test key directly, and the tests in `cli/` give the key a new record.
 
 | what the script did | test |
 |---|---|

@@ -75,6 +75,22 @@ The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `tra
 
 ## Since the review
 
-The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them. The other looser verdicts stand.
+The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them.
+
+These remedies have been applied. Nobody but their author has read them yet.
+
+| test or judge | now |
+|---|---|
+| `Overdraft` | A lost root excuses the size only on a disk that the run has harmed. |
+| The excuse for crossing a gap | It does not hold once an honest server with those headers has been connected for 10 s without a fault. |
+| `goOnPastDeafPeers` | Gone. The word is given only after a refusal that names `go-on`, whose code is asserted. |
+| `upgrade-read` | It also asserts that `block` builds on an older folder exactly if that says that it had no peer. |
+| P13 and P47 | A stale header shortens no trust, and a peer's misdated block displaces no fresh root. [What hashes cannot restore](the-anchor.md#the-dates-that-are-left) stays changed. |
+| `blocks_that_a_misdated_handover_links_to_…` | It asserts where the node is synced, and that this ends. **The third copy stays:** a block that comes before its link is still fetched again. |
+| `a_declared_header_with_an_impossible_time_…` | It checks again that the new head is announced. |
+| `assert_does_not_go_back` | It takes the exact numbers. |
+
+Two tests changed with those promises. `a_block_whose_date_would_end_all_trust_is_refused` is now `a_block_that_is_dated_a_trust_period_too_early_ends_no_trust`, for a submitted block and for a peer's.
+The follower's half of `a_misdated_block_is_applied_and_not_read_…` now asserts that reads go on.
 
 The adapted `second_chain_erases_confirmed_blocks` was not fair after all: on 0.3.0 it stopped at an assertion before its verdict. A second copy shows the loss on 0.3.0 and none on this version, in all three modes.

@@ -14,7 +14,8 @@ The node has one *anchor*, its highest declared block, and `relate` says by hash
 - `sync/chain/proofs.rs` halts. `store/block_log/anchor.rs` is the durable record, and `Anchor::may_become` checks each save.
 - Only a person gives an anchor up. `--give-up-block` names a hash, so a flag that is left in a unit file cannot act twice.
 
-Fifteen files hold this policy, from `standing.rs` to the store's record. Without tests they had 2,507 lines and have about 2,390. The header log and its fetcher come on top.
+The code did not get smaller. The policy is `ancestry.rs`, the store's record, and the files of `sync/chain/` other than those that fetch, serve and announce blocks. Without tests it had 2,295 lines in 0.3.0, and has about 2,400.
+Finding and fetching links had 88 lines, and has about 980. The rules that chose between two chains by date are gone. [The dates that are left](#the-dates-that-are-left) guard other promises.
 
 ## Options
 
@@ -24,7 +25,7 @@ Fifteen files hold this policy, from `standing.rs` to the store's record. Withou
 | Where the proof is kept | With the history of validators, which has two copies, is saved before the halt is reported, and already held the proofs about handovers. | In the anchor. There would be two places for one fact. |
 | How a restart is told from a second chain | From the file and the header: the file has `restarted_from`, and the anchor is of an earlier epoch or of a history that is set aside. | A `lineage` field. Old folders have none, so the same test would be needed to fill it. |
 | Any other network file that rules the anchor out | The node keeps its data and says `unlinked`. | To leave the block, as before. `network current` from a node of the second chain would erase the first. |
-| A header from the future | It is no proof and is not the highest header until its date has come, unless it is a handover. A linked block from the future is applied. | To count it. Anybody could halt nodes by replaying a stray that was signed under a wrong clock. |
+| A header from the future | It is no proof and is not the highest header until its date has come, unless it is a handover. A linked block from the future is applied, unless that would stop reads. | To count it. Anybody could halt nodes by replaying a stray that was signed under a wrong clock. |
 | A handover that is dated too early | It does not shorten trust. | B5 to the letter. Every joiner passes each handover, so one wrong date would stop all later joins from older files. Three tests showed that. |
 | A peer's block that is not linked to the highest header yet | It is applied if it has a signed child, and otherwise waits for the link, for a bounded time. | To wait for every block, which makes a slow link stall a follower. Not to wait, which lets one peer halt a lagging node with a refused block. |
 | A pivot that is not linked to the highest header yet | It stays. Only its declaration waits. | To drop it. Each new header without its parent would restart the heal. |
@@ -79,18 +80,46 @@ Each asserted a rule that this entry replaces.
 ## Found by the first whole sweep
 
 **Seed 1561: a block could not be given up after damage.** A node had given up a block, and damage then set its store back to that block. It halted again, and its operator named the lost, highest block. The base below then became the anchor, and halted it once more at every start.
-A base that damage has left below the named block now goes with it.
+The first fix let such a base go with the named block. That was a guess, and [lost data](#a-second-reading). The flag can now be given twice.
 
 The simulator's judge knew only of the last block that the operator had named, and so objected when the node left a block that had been named earlier. It now knows all of them.
 
 **Seed 2500000002292: nobody took the store's advice.** Bad sectors lay in the end of the log, the mark and the block log, all without parity. The store then waits and names a file to delete, as it should. The simulator's operator now deletes that file after a minute, and the judges count that as destroyed data.
 A review (model-labelled) found both changes too kind. The judge now excuses only the base and the highest block of the last giving up, and the operator deletes the file only if the simulated disk really cannot read that file and the end of the log.
-The review also asked whether a flag that is left in a unit can give up a base of the new chain, once the block log is lost and the old block counts as lost again. That has not been tried.
 
 ## Found by a tester on the real programs
 
 **An old restart file erased confirmed blocks.** A node confirmed blocks under a second restart, and was then started with the first restart's file, beside a peer of that line. Any restart file gave up every block of another line, so `finalized` went from 777 to 12.
 A restart file now gives up no block whose history began with a later file. That compares the dates of two acts of a person, and can only refuse: the node says `unlinked`.
-It needs `validators.rlp`. Comparing the block's own date would not, but it would refuse the restart that a misdated block makes necessary.
+Comparing the block's own date would need no `validators.rlp`, but would refuse the restart that a misdated block makes necessary.
 
-**Still open.** A confirming node that was away beside released peers can stay `unlinked` for good. After `--give-up-block` a node waits for the next block. Neither has a test yet.
+## A second reading
+
+A reader (model-labelled) who had not written the code tried each doubt that was left. The tests are in `traps/giving_up.rs`, `traps/blocks/rivals.rs`, `traps/floor.rs` and `chain/tests/validators/`.
+
+| doubt | result | now |
+|---|---|---|
+| A flag is left in a unit, and the newest block log is lost | **A loss.** An older file named the old block as lost, so the new chain's base went with it. The node healed from its confirmed block 3 back to block 1. | Only named hashes are given up, and the flag may be repeated. |
+| A submission ends a large heal without a link | **Real** on a folder with waiting blocks that do not descend from the base, as 0.3.0 could leave one. The store chose those by number, and took their child. | The first waiting block must name the base. |
+| The same for a rival that does descend from the base | No confirmed block is lost, but the node halts later. | The block waits while links are arriving. With no peer it is still taken: refusing it would strand a network whose nodes all stopped in a heal. |
+| An old restart file | **Three ways round**, found by reading: `validators.rlp` is lost; `network current` has renewed the old file's date; the later restart had a slow clock. | A restart gives up a later set's block only if a saved history shows that it began before. The file's hash shows whether its date is the restart's own. A restart with a higher epoch counts as later. |
+| A peer's block is dated a trust period too early | **Real**: it ended all trust. An old stray with a high number also kept trust from being renewed. | Only a fresh header shortens trust. The refusal of such a submission is deleted. |
+| A peer replays a block that was refused for its date | The follower left its fresh root for that block, and halted at the real chain. | Such a block waits for a signed child, or until the root is stale. |
+| After `--give-up-block` the node waits for the next block | **Real.** It forgot its proof only once its store was open, and dropped the headers that came before. | The proof goes at the start. |
+| A confirming node beside released peers stays `unlinked` | It does, and keeps its block. No hash can link it. | A test shows both ways out. |
+| A bad sector in `node.key` | It cost the identity. | A copy mends it. |
+
+A restart file still gives up any block of the first validators, however old the file is. Nothing tells that from the restart that the operator means.
+
+## The dates that are left
+
+| rule | why it stays |
+|---|---|
+| A header from the future is no proof and bars no vote, unless a named peer has followed it | Anybody can replay one. |
+| A header that is not fresh, and has no known parent, does not displace a fresh head | A joiner has no anchor to go by. |
+| A misdated block without a child waits while the root is fresh | It only delays a block that could not be read. |
+| A download's pivot may go below its rolled blocks if a newer head is lower | A joiner has nothing confirmed, and must follow a restart. |
+| Which of two network files is the later | No hash links them. |
+
+Two things that 0.3.0 did by date cannot be done by hashes. An old-dated header above the node's block bars its vote, since a restored node that hears of the real chain sees the same.
+And the old-dated rival of a handover halts a node, since it may be the start of a second chain. Both take a header that the validators have signed and that is not in their chain.
