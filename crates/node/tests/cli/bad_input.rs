@@ -1,5 +1,6 @@
 //! Bad input gets one clear message and a failing exit status, and harms nothing on disk.
 
+use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
 use larkspur_chain::Network;
