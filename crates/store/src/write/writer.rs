@@ -215,7 +215,7 @@ impl Writer {
 
     /// Lets the undo log take `bytes`, less what is written to the log from now on.
     pub(crate) fn allow_undo_log(&mut self, bytes: u64) {
-        let log_bytes = self.space.bytes();
+        let log_bytes = self.options.with_parity(self.space.bytes());
         self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
     }
 
@@ -292,7 +292,7 @@ impl Writer {
         } else {
             self.space.file_bytes(&self.options)
         };
-        let log_bytes = self.space.bytes() + self.last_write_bytes;
+        let log_bytes = self.options.with_parity(self.space.bytes() + self.last_write_bytes);
         self.undo_log.make_way_for(log_bytes);
         let queued = match durability {
             Durability::Now | Durability::Later => None,
@@ -361,7 +361,7 @@ impl Writer {
     pub(crate) fn adopt_again(&mut self, changes: &Changes, start: LogPosition, commit: Commit) {
         let write = LoggedWrite { changes, start, before: &self.meta, commit: &commit };
         let oldest = *self.versions[0];
-        let log_bytes = self.space.bytes();
+        let log_bytes = self.options.with_parity(self.space.bytes());
         self.undo_log.append(&self.shared.index.read(), write, oldest, log_bytes);
         self.adopt(changes, start, commit);
     }

@@ -181,8 +181,8 @@ fn a_heal_of_a_quarter_of_the_slots_fits_under_the_size_limit_beside_the_last_ro
     });
 }
 
-/// A follower heals on a disk of 1.4 times the flat size, and so many `extra_bytes`.
-fn heal_on_a_disk_that_deltas_have_filled(extra_bytes: fn(&SimFs) -> u64) {
+#[test]
+fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_the_heal() {
     [55, 300].into_par_iter().for_each(|slots| {
         let case = Case { slots, value_bytes: 32, churns: false, by_diffs: true, passes: 1 };
         let (disk, mut store) = case.before();
@@ -192,22 +192,10 @@ fn heal_on_a_disk_that_deltas_have_filled(extra_bytes: fn(&SimFs) -> u64) {
         let new_slots = (0..15_000).map(key);
         commit(&mut source, [change(B256::repeat_byte(0xff), new_slots, &[1; 32])]);
         store.make_room_to_heal_to(u64::MAX, || true).unwrap();
-        disk.set_capacity(Some(store.stored_bytes() * 7 / 5 + extra_bytes(&disk)));
+        disk.set_capacity(Some(store.stored_bytes() * 7 / 5));
         case.pass(&source, &mut store, |_| {});
         assert!(!store.has_base());
     });
-}
-
-#[test]
-fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_the_heal() {
-    heal_on_a_disk_that_deltas_have_filled(SimFs::parity_bytes);
-}
-
-/// The test before bounds it: room for the parity is enough.
-#[test]
-#[should_panic(expected = "Full")]
-fn known_issue_a_follower_finishes_a_heal_on_a_full_disk_that_has_no_more_room_for_parity() {
-    heal_on_a_disk_that_deltas_have_filled(|_| 0);
 }
 
 #[test]
@@ -223,6 +211,6 @@ fn known_issue_such_a_heal_fits_beside_full_pages_of_short_values() {
 #[should_panic(expected = "it has passed its limit")]
 fn known_issue_a_heal_of_a_quarter_of_one_large_tree_fits_under_the_size_limit_with_its_parity() {
     let (bytes, limit_bytes) = ONE_TREE.heal();
-    assert!(bytes <= limit_bytes + limit_bytes / 30, "it takes {bytes} of {limit_bytes}");
+    assert!(bytes <= limit_bytes + limit_bytes / 50, "it takes {bytes} of {limit_bytes}");
     assert!(bytes <= limit_bytes, "it has passed its limit");
 }

@@ -1,5 +1,7 @@
 //! Small blocks that change every page, on a disk of the advised size.
 
+use std::path::PathBuf;
+
 use alloy_primitives::{B256, U256};
 use larkspur_chain::{AccountChange, Block, TrustedHeader};
 use larkspur_simfs::{Holds, SimFs, StoreFile};
@@ -200,18 +202,6 @@ fn assert_stays_within_limit(
     is_held
 }
 
-/// The next test bounds it: only the parity is over.
-#[test]
-#[should_panic(expected = "the folder has passed the smaller state's limit")]
-fn known_issue_a_block_that_deletes_from_every_page_keeps_the_parity_within_the_new_limit_too() {
-    let (disk, mut store) = before();
-    let (blocks, header) = large_block(&store, 1);
-    let moments = apply(&disk, &mut store, &blocks, header);
-    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
-    let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
-    assert!(is_within, "the folder has passed the smaller state's limit");
-}
-
 #[test]
 fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit() {
     let (disk, mut store) = before();
@@ -220,9 +210,14 @@ fn a_block_that_deletes_from_every_page_keeps_the_folder_within_its_size_limit()
     let moments = apply(&disk, &mut store, &blocks, header);
     let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
     assert!(is_within, "the folder has passed its size limit");
-    // The limit goes by the larger state. Only the parity may use the difference.
+    // The limit goes by the larger state. Only the undo log may use the difference, and only as far as parity displaces it.
     let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
-    assert!(moments.iter().all(|it| it.used_bytes() - it.parity_bytes() <= limit_bytes));
+    for moment in &moments {
+        let is_undo = |path: &PathBuf| path.to_string_lossy().contains("/undo.");
+        let undo_files = moment.files().into_iter().filter(is_undo);
+        let undo_bytes: u64 = undo_files.map(|path| moment.size(&path) as u64).sum();
+        assert!(moment.used_bytes() - undo_bytes.min(moment.parity_bytes()) <= limit_bytes);
+    }
 
     let (disk, store) = before();
     let block = large_block(&store, 1);

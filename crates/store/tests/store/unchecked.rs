@@ -357,7 +357,7 @@ fn small_unchecked_blocks_that_change_every_page_keep_within_the_size_limit() {
 #[test]
 #[should_panic(expected = "the folder has passed its size limit")]
 fn known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit() {
-    let percent = most_percent(2_000, &LARGE_BLOCKS, |path| !SimFs::is_parity(path));
+    let percent = most_percent(2_000, &LARGE_BLOCKS, |_| true);
     assert!(percent <= 185, "it has become worse: {percent}%");
     assert!(percent <= 100, "the folder has passed its size limit");
 }

@@ -55,11 +55,7 @@ pub(super) fn is_within_bound(
             "its header log has {header_bytes} bytes at block {head}"
         )));
     }
-    let size = |is_parity| -> usize {
-        files.iter().filter(|it| SimFs::is_parity(it) == is_parity).map(|it| disk.size(it)).sum()
-    };
-    // Files of a few dozen sectors have several times the parity of real ones, so it counts at the real rate.
-    let bytes = size(false) + size(true).min(size(false) / 60);
+    let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
     let limit = states * (setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
     if bytes > limit + limit * setup.excess_percent / 100 {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
