@@ -38,9 +38,33 @@ The machine's 32 cores were shared and busy, so most figures are processor time 
 | that round's time | Not known on a quiet machine. At a load of 40, the medians of three runs were 3.7, 8.2 and 9.7 ms, against 4.1, 6.7 and 7.4 ms in 0.3.0. At a load of about 100 they were 13, 20 and 26 ms, against 5, 8 and 10 ms. Each paired sync waits for a new thread, and other changes since 0.3.0 are in those figures too. |
 | memory | 2 MiB for the head's stripe, as much while a snapshot is written, and 8 MiB of the library's tables, which take 16 ms to make once |
 
+### What the rules against loss cost a join
+
+`standard.toml` at a fifth of its size (2.03 GB), on a machine of 32 cores that ran nothing else, by turns. The new version has parity, the header log and the links.
+
+| | 0.3.0 | 0.4.0, before its new pages |
+|---|--:|--:|
+| join, s | 15.99, 15.80, 15.55 | 16.10, 15.45, 15.61 |
+| the joiner's processor time, s | 19.9, 20.1, 18.7 | 23.7, 20.3, 20.1 |
+| bytes received, MB | 1,841, 1,842, 1,833 | 1,834, 1,838, 1,832 |
+| the joiner's folder, MB | 2,309, 2,315, 2,308 | 2,329, 2,330, 2,343, of which parity is 37.4 |
+| its peak memory, MB | 227, 219, 210 | 354, 237, 230 |
+
+The time did not change. The first run of the new version took more processor time and memory than the other two, and we do not know why.
+
+## Making room for parity
+
+Parity at first passed the limits of five tests, which were eased. The folders of those tests were then listed file by file.
+
+- **A snapshot named each page's tree,** which was 33 of its 92 bytes. A folder has up to three snapshots, and a reserve for a fourth. Now a tree is named once. That let the follower finish its heal on the disk of 1.4 times the flat size, and the simulator count every byte.
+- **The undo log made way for a write, but not for that write's parity.** Now it does. With both changes the unchecked blocks are within their 185% again.
+- **`a_block_that_deletes_from_every_page_…` asked for more than the promise.** It used the limit of the smaller state after the block, 2,251,900 bytes, where the limit goes by the largest recent state and is 2,424,700. The folder's peak is 2,311,678, of which the undo log has 152,297 and parity 95,809.
+  Meeting the smaller limit would mean dropping the undo log whenever a state shrinks, which costs held roots and keeps no promise. The test now asserts the true limit for all bytes, the smaller limit without parity as before, and the smaller limit with parity but without the undo log.
+- **The heal of one large tree** went from 103% to 101.5%. Its folder has 8.76 MB of pages for 8.0 of leaves, 2.45 of deltas, 0.41 of garbage, 0.34 of parity and 0.21 of reserve. Fewer columns for a short stripe would give 0.08 MB, by arithmetic, and 0.18 are needed. The room is in the pages: a child of 33 leaves becomes sixteen subtrees with a hash each.
+
 ## What is left
 
-- A heal of a quarter of one large tree took 99.7% to 100% of the size limit without parity, and now takes 103% in the test's model, where parity is 3%. The node says that it keeps its root, and gives the room back. The other twelve such heals fit.
+- A heal of a quarter of one large tree took 99.7% to 100% of the size limit without parity, and now takes 101.5% in the test's model, where parity is 3%. The node says that it keeps its root, and gives the room back. The other twelve such heals fit.
   The test is `known_issue_a_heal_of_a_quarter_of_one_large_tree_fits_under_the_size_limit_with_its_parity`.
 - A block that is confirmed while the disk has room for the block and none for its parity is unprotected until there is room.
 - When parity is made for an old file, bytes that are no sound record are taken as they are, so that the records beside them are protected. A file with a sector that cannot be read gets none.
@@ -49,6 +73,8 @@ The machine's 32 cores were shared and busy, so most figures are processor time 
 - Nothing of recovery could go. Files without parity, and damage that parity cannot mend, still need all of it.
 
 ## Tests that changed
+
+The rows in bold are as parity first left them. [Most have been restored.](#making-room-for-parity)
 
 Tests of recovery harm one sector and expect damage. So their harm now removes the file's parity too, in one place for each harness:
 `SimFs` (`flip_bit`, `flip_bit_under_cache`, `make_unreadable`, `replace`), `lose_parity` in the tests of the command line, `World::damage` in `serve`, `loseParity` in `testing/outside`, the damaged page of `testing/interop`, and `scripts/recovery`.

@@ -75,7 +75,7 @@ The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `tra
 
 ## Since the review
 
-The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them. The other looser verdicts stand.
+Three of the five limits that parity had eased are back as they were in 0.3.0: the follower's full disk, the simulator's bound on every byte, and the 185%. [The entry on parity](parity.md#making-room-for-parity) says how, and what became of the other two.
 
 The adapted `second_chain_erases_confirmed_blocks` was not fair after all: on 0.3.0 it stopped at an assertion before its verdict. A second copy shows the loss on 0.3.0 and none on this version, in all three modes.
 
