@@ -54,6 +54,17 @@ Of 2,139 cheap seeds all passed but one, in which three unreadable files make th
 ## Costs
 
 A joiner has no anchor and asks for no links. A node that comes back needs one round trip for the links before it heals, and a node that follows needs none.
+
+A validator's round is `block --key` and then `submit`, as commands, on a node that names one follower over loopback. Each run makes 300 small blocks. The versions ran by turns on an idle machine with 32 cores.
+
+| milliseconds, in five runs | 0.3.0 | now |
+|---|---|---|
+| the median round | 19.5, 21.5, 19.5, 20.4, 18.9 | 21.6, 21.7, 20.5, 19.4, 19.6 |
+| the 99th percentile | 27.3, 29.0, 25.1, 25.8, 22.7 | 27.6, 26.6, 27.1, 25.0, 25.6 |
+| processor time of a whole run, in seconds | 7.4 to 8.4 | 8.3 to 9.2 |
+
+So a round takes about 1 ms more, which is within the spread of 0.3.0, and 12% more processor time. That is the cost of all changes since 0.3.0, parity included. A slow volume and a far witness were not measured.
+
 A second chain of two blocks halts the nodes of both chains, since the proof is passed on. A follower that applied a lone loser needs its operator.
 A replay at a node that is behind needs the headers first. A stray with a made-up number and a past date bars votes until the chain passes it or is restarted. No command of ours signs such a header.
 
@@ -106,6 +117,7 @@ A reader (model-labelled) who had not written the code tried each doubt that was
 | A peer's block is dated a trust period too early | **Real**: it ended all trust. An old stray with a high number also kept trust from being renewed. | Only a fresh header shortens trust. The refusal of such a submission is deleted. |
 | A peer replays a block that was refused for its date | The follower left its fresh root for that block, and halted at the real chain. | Such a block waits for a signed child, or until the root is stale. |
 | After `--give-up-block` the node waits for the next block | **Real.** It forgot its proof only once its store was open, and dropped the headers that came before. | The proof goes at the start. |
+| A shorter second chain is shown while the store opens | **Real**, seen in a test under load. The header was never held against the anchor, so the node said `not_served` and did not halt. | The first opening checks the headers that came before. |
 | A confirming node beside released peers stays `unlinked` | It does, and keeps its block. No hash can link it. | A test shows both ways out. |
 | A bad sector in `node.key` | It cost the identity. | A copy mends it. |
 

@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Fork, Header};
+use larkspur_evm::{BlobParams, Fork, Header};
 use larkspur_gateway::answers::Known;
-use larkspur_gateway::{BlockRef, Canonical, Tag, Upstream};
-use larkspur_store::{Reader, View};
+use larkspur_gateway::{BlockRef, Canonical, SourceError, Tag, Upstream};
+use larkspur_store::{Reader, Tagged, View};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -78,6 +78,16 @@ impl Pinned {
         Some(Self { reader, header, state, extras, canonical, gateway, forks, evm_fork, commit })
     }
 
+    /// The blocks that the node had given with this `tag`, or with one that implies it.
+    fn saved_tags(&self, tag: Tag) -> impl Iterator<Item = (Tag, BlockRef)> {
+        let notes = self.reader.source_notes();
+        let safe = notes.safe.filter(|_| tag == Tag::Safe);
+        let saved = [(Tag::Finalized, notes.finalized), (Tag::Safe, safe)].into_iter();
+        saved.filter_map(|(tag, it)| {
+            it.map(|Tagged { number, hash }| (tag, BlockRef { number, hash }))
+        })
+    }
+
     pub(super) fn routes(self) -> Router {
         let status = PinnedStatus {
             network: self.header.network,
@@ -125,8 +135,8 @@ impl Known for KnownToBackup {
         Some(self.state.account(&keccak256(address)).ok()?.map_or(0, |it| it.nonce))
     }
 
-    fn blob_fraction(&self, header: &Header) -> Option<u64> {
-        self.forks.blob_fraction(self.header.network, header)
+    fn blob_params(&self, header: &Header) -> Option<BlobParams> {
+        self.forks.blob_params(self.header.network, header)
     }
 
     fn whole_block(&self, hash: B256) -> Option<String> {
@@ -146,7 +156,13 @@ impl StateSource for Pinned {
     }
 
     fn open(&self, block: BlockId) -> Result<(TrustedHeader, View), Error> {
-        if !block.names(&self.header) {
+        let has_tag = |tag| self.saved_tags(tag).any(|(_, it)| it.hash == self.header.hash());
+        let is_tagged = match block {
+            BlockId::Safe => has_tag(Tag::Safe),
+            BlockId::Finalized => has_tag(Tag::Finalized),
+            _ => false,
+        };
+        if !is_tagged && !block.names(&self.header) {
             return Err(Error::not_held(block, &self.header, &[]));
         }
         Ok((self.header.clone(), self.state.clone()))
@@ -164,12 +180,23 @@ impl StateSource for Pinned {
         &self.gateway
     }
 
+    /// Neither tag is below what the node had given when the backup was made. Such a block may be of another branch
+    /// than the backup's, and so is linked like a source's answer.
     fn tagged_block(
         &self,
         tag: Tag,
         upstream: &dyn Upstream,
     ) -> Result<Option<BlockRef>, TagError> {
-        Ok(larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?)
+        let mut highest = larkspur_gateway::tagged_block(tag, &self.canonical, upstream)?;
+        for (tag, block) in self.saved_tags(tag) {
+            if highest.is_none_or(|it| it.number < block.number.min(self.header.number)) {
+                match larkspur_gateway::link_tag(tag, block, &self.canonical, upstream) {
+                    Err(SourceError::OtherBranch(_)) if tag == Tag::Safe => {}
+                    linked => highest = highest.max(Some(linked?)),
+                }
+            }
+        }
+        Ok(highest)
     }
 
     fn forks(&self) -> Forks {

@@ -16,6 +16,11 @@ use crate::resume::Resume;
 impl Chain {
     /// Notes where a store stands that has just been opened.
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
+        // These came while there was no anchor to hold them against.
+        let unchecked = match self.base() {
+            None => Vec::from_iter(self.headers().window().cloned()),
+            Some(_) => Vec::new(),
+        };
         let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
         self.saved_blocks = later_blocks.to_vec();
         self.blocks.set_old(resume.old_blocks.clone());
@@ -47,6 +52,9 @@ impl Chain {
         }
         self.resume_links(resume);
         self.recover_handovers(&resume.handovers);
+        for header in &unchecked {
+            self.check_against_anchor(header);
+        }
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);

@@ -96,6 +96,21 @@ fn a_node_that_has_restarted_or_been_restored_halts_at_a_second_chain() {
 }
 
 #[test]
+fn a_node_halts_at_a_second_chain_that_it_is_shown_while_its_store_opens() {
+    for shown in [2, 4, 6] {
+        let (mut joiner, mut chain) = at_block(4, true);
+        let last = chain.head().clone();
+        sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+        joiner.crash();
+        joiner.connect_quietly(5);
+        joiner.gossip(5, &Gossip::Headers(vec![chain.headers[shown].signed().clone()]));
+        joiner.open_late();
+        joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+        assert_halts_at(&mut joiner, &chain, &last);
+    }
+}
+
+#[test]
 fn a_follower_that_has_healed_to_its_block_halts_when_the_validators_go_back() {
     for restart in RESTARTS {
         let (mut joiner, mut chain) = left_behind();
