@@ -75,8 +75,7 @@ The changes to `traps/votes/witnesses.rs` and `cli/votes.rs`; the bodies of `tra
 
 ## Since the review
 
-<<<<<<< HEAD
-The first assertions of `a_follower_whose_deltas_…` and `a_block_that_deletes_from_every_page_…` run again, as tests that are expected to fail. The store has not been made to meet them.
+Three of the five limits that parity had eased are back as they were in 0.3.0: the follower's full disk, the simulator's bound on every byte, and the 185%. [The entry on parity](parity.md#making-room-for-parity) says how, and what became of the other two.
 
 These remedies have been applied. Nobody but their author has read them yet.
 
@@ -93,13 +92,10 @@ These remedies have been applied. Nobody but their author has read them yet.
 
 Two tests changed with those promises. `a_block_whose_date_would_end_all_trust_is_refused` is now `a_block_that_is_dated_a_trust_period_too_early_ends_no_trust`, for a submitted block and for a peer's.
 The follower's half of `a_misdated_block_is_applied_and_not_read_…` now asserts that reads go on.
-=======
-Three of the five limits that parity had eased are back as they were in 0.3.0: the follower's full disk, the simulator's bound on every byte, and the 185%. [The entry on parity](parity.md#making-room-for-parity) says how, and what became of the other two.
->>>>>>> next
 
 The adapted `second_chain_erases_confirmed_blocks` was not fair after all: on 0.3.0 it stopped at an assertion before its verdict. A second copy shows the loss on 0.3.0 and none on this version, in all three modes.
 
-Eleven more cases could not stage their fault, mostly because parity now mends it. Copies that also spoil the parity, or that heed the key's record, do not show their bugs. The copy of `rot_in_dead_code_costs_the_root` verifies block 140 before it submits anything.
+Twelve more cases could not stage their fault, mostly because parity now mends it. Copies that also spoil the parity, or that heed the key's record, do not show their bugs. The copy of `rot_in_dead_code_costs_the_root` verifies block 140 before it submits anything.
 Those copies have not been run on the releases that had the bugs.
 
 The rows on root sources have been mended. `branches` and `going-back` keep a sibling of the same second, and expect no read until its child comes. Those two and `lists` are also played with real hashes under default settings.
