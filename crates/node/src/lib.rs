@@ -16,6 +16,7 @@ mod equivocation;
 mod head_log;
 mod host;
 pub mod http;
+mod key_copy;
 mod machine;
 mod monitor;
 mod operator;

@@ -1,5 +1,6 @@
 //! Bad input gets one clear message and a failing exit status, and harms nothing on disk.
 
+use std::fs;
 use std::net::{TcpListener, UdpSocket};
 
 use larkspur_chain::Network;
@@ -143,6 +144,16 @@ fn a_data_folder_of_the_first_format_is_refused_with_advice_and_not_touched() {
         place.refuses(line, 1, &["data", "format 1", "delete"]);
     }
     assert_eq!(files(&place.path("data/state")), before);
+}
+
+#[test]
+fn a_node_keeps_its_identity_when_the_sector_of_its_key_is_lost() {
+    let place = Place::new();
+    place.start(RUN).stop();
+    let key = fs::read(place.path("data/node.key")).unwrap();
+    fs::write(place.path("data/node.key"), [0; 64]).unwrap();
+    place.start(RUN).stop();
+    assert_eq!(fs::read(place.path("data/node.key")).unwrap(), key);
 }
 
 #[test]
