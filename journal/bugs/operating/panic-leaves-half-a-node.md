@@ -1,6 +1,6 @@
 # A panic on some threads left the node half alive
 
-Fixed.
+Fixed for `larkspur run`. Since [proposals](../../proposals.md#panics), a program that hosts a node gets the hook only if it asks for it.
 
 ## How it showed
 
