@@ -101,8 +101,12 @@ func Start(config Config) (*Node, error) {
 	}
 	args := slices.Concat(config.Prefix, []string{Binary, "run", "--network", config.Network,
 		"--datadir", config.DataDir, "--listen", addresses[0], "--http", addresses[1]}, config.Flags)
-	if len(config.Peers) > 0 {
-		args = append(args, "--peer", strings.Join(config.Peers, ","))
+	for _, peer := range config.Peers {
+		// A test chooses who is connected, so only its bootnodes lead into discovery.
+		if strings.HasPrefix(peer, "enode://") && !strings.Contains(peer, "?") {
+			peer += "?discport=0"
+		}
+		args = append(args, "--peer", peer)
 	}
 	log, err := os.OpenFile(config.DataDir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
