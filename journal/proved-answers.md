@@ -92,7 +92,8 @@ transactions' root unchecked 4, and with the nonce off by one 4. `source_faults/
 
 Nine older reproducers could not be staged as they were, and showed nothing in adapted copies. Five have a stand-in for Sepolia, which got real roots and no longer gives a block 0 of its own
 (`logs_of_an_abandoned_block`, `subscriber_loses_logs_unnoticed`, `ethers_gets_no_events`, `blob_fee_is_guessed`, `field_in_another_case_is_dropped`). `logs_of_the_abandoned_branch` mines one more block, and sends receipts to its late backend.
-`pinned-denies-transactions`, `filter-skips-heads` and the other `ethers_gets_no_events` have invented blocks or logs, and ran with the flag.
+`pinned-denies-transactions`, `filter-skips-heads` and the other `ethers_gets_no_events` have invented blocks or logs, and got real hashes too, so all nine run under default settings.
+Seven of the copies show their bug on 0.2.0. No release has the bugs of `pinned-denies-transactions` and `filter-skips-heads`, so nothing shows that those two copies are fair.
 
 ## Found by a tester on the real programs
 
@@ -109,4 +110,5 @@ The cause was that the node judged the source's answer and then passed it on, so
 | Blocks asked for together | Up to 16, within 120 million gas, which bounds the size of the answers. | 16 of any size: an answer may have 17 MiB. |
 
 Going through every other method found two more ways for the source's word to reach a client. The hash of a sent transaction of an unknown type was not checked, and a pinned backup gave fees that 0.3.0 had saved unproved.
+These changes, with those to heads and forks, added about 470 lines.
 A pinned backup also forgot the tags that its node had given. It links a saved tag like a source's answer, since the backup's block may be of a branch that the chain has left.
