@@ -147,6 +147,14 @@ impl PeerManager {
         }
     }
 
+    /// Disconnects node `id`. It is dialled again only if discovery finds it anew.
+    pub fn remove_static(&mut self, now: Duration, id: NodeId) {
+        if let Some(connection) = self.table.entry(now, id).connection() {
+            self.disconnect(now, connection.peer, DisconnectReason::REQUESTED);
+        }
+        self.table.entry(now, id).unset_static();
+    }
+
     /// Names a node that is never forgotten, and is tried again when we have long needed peers.
     pub fn add_bootnode(&mut self, id: NodeId) {
         self.table.entry(Duration::ZERO, id).set_bootnode();
@@ -273,6 +281,12 @@ impl PeerManager {
     /// Takes in [those](Self::tried_subnets) of the last run.
     pub fn set_tried_subnets(&mut self, subnets: &[Subnet]) {
         self.waits.resume(subnets);
+    }
+
+    /// Whether node `id` is connected, or a dial to it has ended.
+    pub(crate) fn has_met(&self, id: NodeId) -> bool {
+        let is_met = |node: &node::Node| node.connection().is_some() || node.tried_at().is_some();
+        self.table.nodes().any(|(its, node)| its == id && is_met(node))
     }
 
     pub(crate) fn is_bootnode(&self, id: NodeId) -> bool {
