@@ -108,9 +108,9 @@ bench-follow: build setup-go
 bench-reads: build setup-go setup-js
 	cd testing/interop && go run ./reads $(BENCH)
 
-## reference: docs/running/commands.md, after a change to the command line
+## reference: docs/reference/commands.md, after a change to the command line
 reference: build
-	target/release/larkspur reference > docs/running/commands.md
+	target/release/larkspur reference > docs/reference/commands.md
 
 ## fuzz: every fuzzer for 20 minutes, or for FUZZ_SECONDS
 fuzz: setup

@@ -1,6 +1,6 @@
 # Proving a root source's answers
 
-This replaces the probes of [A root source is many machines](many-backends.md). [The manual](../docs/running/rpc.md#what-is-proved) has the rules as they are.
+This replaces the probes of [A root source is many machines](many-backends.md). [The manual](../docs/reference/proved-answers.md#what-is-proved) has the rules as they are.
 
 ## The problem
 

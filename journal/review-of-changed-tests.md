@@ -219,7 +219,7 @@ Of the three looser changes before these, `no-room-followed` and `upgrade-healin
 The plain crash is back in three tests, one of them a new known issue; the other tests that share those two functions still erase the head.
 
 No promise but P83 became weaker. P10 and P65 now name the shared memory, as their sources did. The results of P29 and P37 name new exceptions.
-`docs/running/rpc.md` now lets a filter leave out blocks that were applied together, which P28 does not.
+`docs/reference/rpc.md` now lets a filter leave out blocks that were applied together, which P28 does not.
 
 ## After three fixes were undone
 

@@ -1,6 +1,6 @@
 # A read's cost was its change of threads, and then its page
 
-**Problem.** The aim is twice go-ethereum's calls a second on one core. `make bench-reads` measures it; [the results](../docs/running/rpc.md#speed).
+**Problem.** The aim is twice go-ethereum's calls a second on one core. `make bench-reads` measures it; [the results](../docs/results/reads.md).
 
 Each step below has the ones before it. The figures are microseconds of the server's processor time for a call, singly / in batches of 100, with 200,000 holders.
 They are single runs on a machine whose load went from 60 to 230, so go-ethereum's own range is given too. Steps 3 and 4 ran under `perf`, which makes a switch of threads dearer.

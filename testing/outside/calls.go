@@ -21,7 +21,7 @@ const (
 		"60805ff3" // are returned
 	endlessCode = "0x5b5f56"
 
-	// The limit of docs/running/rpc.md.
+	// The limit of docs/reference/rpc.md.
 	callLimitMs = 5000
 )
 

@@ -79,8 +79,8 @@ var claims = map[string]string{
 	"tools":     "the commands write nothing to its folder, and one that fails leaves nothing that passes for a result",
 	"unblocked": "neither a command nor a log that cannot be written holds it up",
 	"identity":  "it keeps its identity",
-	"http":      "the limits and errors of docs/running/rpc.md",
-	"folder":    "what docs/running/operating.md says of the data folder and of stopping",
+	"http":      "the limits and errors of docs/reference/rpc.md",
+	"folder":    "what docs/reference/node.md says of the data folder, and docs/running/operating.md of stopping",
 }
 
 // A knownIssue is a claim that is expected to fail on the nodes whose names begin with `node`, in the events that

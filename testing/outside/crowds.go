@@ -166,7 +166,7 @@ func post(statedBytes int, body []byte) []byte {
 	return fmt.Appendf(nil, "POST / HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", statedBytes, body)
 }
 
-// floodWithClients has one address pass each limit of docs/running/rpc.md. Another must get every answer, and keep its filter.
+// floodWithClients has one address pass each limit of docs/reference/rpc.md. Another must get every answer, and keep its filter.
 func floodWithClients() {
 	c, genesis := newSlowChain("clients", slowInterval)
 	n := founder(c, genesis, "clients", nil)

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
-// How long docs/running/rpc.md lets a call wait for one of the next two blocks.
+// How long docs/reference/rpc.md lets a call wait for one of the next two blocks.
 const arrivalMs = 2000
 
 func restarts() []story {

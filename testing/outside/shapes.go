@@ -11,7 +11,7 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// What docs/running/operating.md says that each page takes beside `--memory`. A code is allowed no more here.
+// What docs/reference/node.md says that each page takes beside `--memory`. A code is allowed no more here.
 const indexBytes = 60
 
 // withShape has a node take the blocks that `grow` makes, and a few more after a crash. Its state has at most

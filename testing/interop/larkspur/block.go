@@ -1,5 +1,5 @@
 // Package larkspur drives `larkspur` processes from outside, as an operator and a network's
-// validators would. It encodes and signs blocks from docs/running/interop.md alone, and shares no code
+// validators would. It encodes and signs blocks from docs/design/lark.md alone, and shares no code
 // with the node.
 package larkspur
 

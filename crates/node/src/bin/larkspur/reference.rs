@@ -48,6 +48,6 @@ fn sections(command: &mut Command) -> String {
 
 #[test]
 fn the_command_reference_is_what_the_program_says() {
-    let written = include_str!("../../../../../docs/running/commands.md");
-    assert!(markdown() == written, "docs/running/commands.md is out of date: run `make reference`");
+    let written = include_str!("../../../../../docs/reference/commands.md");
+    assert!(markdown() == written, "docs/reference/commands.md is out of date: run `make reference`");
 }
