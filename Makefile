@@ -44,7 +44,7 @@ test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
 
-## test-ops: a join watched by Prometheus, Chromium and a terminal
+## test-ops: a join watched by Prometheus, Chromium and a terminal, with every query of ops/; Debian's Prometheus starts a service
 test-ops: build
 	@scripts/need chromium curl jq prometheus tmux
 	ops/test
