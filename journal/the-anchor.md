@@ -135,3 +135,16 @@ A restart file still gives up any block of the first validators, however old the
 
 Two things that 0.3.0 did by date cannot be done by hashes. An old-dated header above the node's block bars its vote, since a restored node that hears of the real chain sees the same.
 And the old-dated rival of a handover halts a node, since it may be the start of a second chain. Both take a header that the validators have signed and that is not in their chain.
+
+## The anchor was in one sector
+
+A tester zeroed one sector of a restored backup, whose block log has a single floor. The node then counted as never having confirmed a block, crossed a gap to a second chain, and erased three confirmed blocks. The loss of the block log did the same to any node.
+Under a root source, one bad sector took `finalized` from 5 back to 1. We had left the block log without parity since "the state depends on none of it", and then put the only copy of these facts there.
+
+| option | why not |
+|---|---|
+| Each floor twice, in two sectors | It takes 4 KiB more for every block, which halves the small blocks that the log keeps, and it does not cover a lost file. |
+| A store without a floor counts as having confirmed | It says nothing of `finalized`, and every follower that lost its block log would need a person at its next gap. |
+| In the commit record | Tags are saved by clients' threads, which would have to wait for the writer. |
+
+Now the file `vows` has the two facts again. They change once, or once for each tag, so a block's round does not pay for the copy.

@@ -18,7 +18,7 @@ use larkspur_chain::{
     Network, TrustedHeader,
 };
 use larkspur_store::{Reader, Store, View};
-use larkspur_sync::ChainReader;
+use larkspur_sync::{ChainReader, Now};
 use larkspur_trie::EMPTY_CODE;
 use parking_lot::Mutex;
 
@@ -69,6 +69,9 @@ pub enum ProposalError {
         "the proposal is not on the state of this node's head, block {0}, so it cannot be the next block"
     )]
     NotNext(u64),
+    /// A block with this timestamp would not be fresh, so the node would stop answering reads.
+    #[error("the timestamp {0} is not near this node's clock; give the Unix time in milliseconds")]
+    Misdated(u64),
     /// The validators may have signed the next number already.
     #[error(
         "this node has not caught up: it is behind, or no peer has answered since it started, was paused or lost its peers"
@@ -418,14 +421,18 @@ impl Proposal {
 
     /// The header that makes it the node's next block, for the validators to sign.
     ///
-    /// This fails unless the proposal is on the state of the node's head, and the node has caught up. It waits
-    /// for that for at most [`CATCH_UP_WAIT`].
+    /// This fails unless the proposal is on the state of the node's head, the timestamp is fresh, and the node has
+    /// caught up. It waits for that for at most [`CATCH_UP_WAIT`].
     pub fn header(&self, timestamp_ms: u64) -> Result<Header> {
         let head = self.node.wait_until_caught_up(CATCH_UP_WAIT)?;
         if head.root != self.layer().parent_root {
             return Err(ProposalError::NotNext(head.number));
         }
-        Ok(self.node.network.child(&head, timestamp_ms, self.root, self.block()))
+        let header = self.node.network.child(&head, timestamp_ms, self.root, self.block());
+        if !self.node.chain.freshness().admits(&header, Now::unix_ms()) {
+            return Err(ProposalError::Misdated(timestamp_ms));
+        }
+        Ok(header)
     }
 
     fn layer(&self) -> &Layer {

@@ -187,6 +187,9 @@ fn a_proposal_that_the_chain_has_passed_gets_no_header_and_is_read_until_its_roo
     let genesis = head(&node);
     let loser = genesis.propose(&balance(USER, 1)).unwrap();
     let its_header = loser.header(now_ms()).unwrap();
+    for wrong_unit in [now_ms() / 1_000, now_ms() * 1_000] {
+        assert!(matches!(loser.header(wrong_unit), Err(ProposalError::Misdated(_))));
+    }
     commit(&node, &genesis.propose(&balance(USER, 2)).unwrap());
     assert!(matches!(loser.header(0), Err(ProposalError::NotNext(1))));
     assert_eq!(loser.account(USER).unwrap().unwrap().balance, U256::from(1));

@@ -43,6 +43,11 @@ pub enum Unproved {
     UnknownBlock,
     #[error("the root source's pending nonce counts transactions that this node has not seen")]
     UnseenTransactions,
+    #[error(
+        "the root source's pending nonce leaves out a transaction with nonce {0} that this node has seen, and nothing \
+         proves that the pool has dropped it: name the nonce yourself"
+    )]
+    MissingFromPool(u64),
     #[error("block {0} is too old for this node to link it to its head")]
     Unlinked(u64),
     #[error("the root source's answer is not in Ethereum's encoding, so this node cannot hash it")]
@@ -86,7 +91,12 @@ impl AnswerError {
 
     /// Whether a proof may turn up within seconds, as a transaction spreads or a block arrives.
     pub fn may_pass_soon(&self) -> bool {
-        use Unproved::{UnknownBlock, UnknownTransaction, UnseenTransactions};
-        matches!(self, Self::Unproved(UnknownTransaction | UnknownBlock | UnseenTransactions))
+        use Unproved::{MissingFromPool, UnknownBlock, UnknownTransaction, UnseenTransactions};
+        matches!(
+            self,
+            Self::Unproved(
+                UnknownTransaction | UnknownBlock | UnseenTransactions | MissingFromPool(_)
+            )
+        )
     }
 }

@@ -126,11 +126,16 @@ impl Chain<'_> {
                 break;
             }
         }
-        if self.answers.trusts_source || (latest..pending).all(is_seen) {
+        if self.answers.trusts_source {
             return Ok(pending);
         }
-        // Few sources show their pool, so a failure says nothing.
-        self.note_pool_of(sender).ok();
+        if is_seen(pending) {
+            return Err(Unproved::MissingFromPool(pending).into());
+        }
+        if !(latest..pending).all(is_seen) {
+            // Few sources show their pool, so a failure says nothing.
+            self.note_pool_of(sender).ok();
+        }
         if (latest..pending).all(is_seen) {
             Ok(pending)
         } else {

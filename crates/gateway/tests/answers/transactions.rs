@@ -201,6 +201,9 @@ fn a_pending_nonce_is_given_only_as_far_as_signed_transactions_account_for_it() 
     assert_eq!(nonce(&source).unwrap(), 0);
     send(&node, &source, &sign(CHAIN_ID, KEY, 0, 0)).unwrap();
     assert_eq!(nonce(&source).unwrap(), 1);
+    let late_backend = Source::of(&chain);
+    let refused = nonce(&late_backend);
+    assert!(matches!(refused, Err(AnswerError::Unproved(Unproved::MissingFromPool(0)))));
 
     source.model.borrow_mut().pool.push(sign(CHAIN_ID, KEY, 1, 0));
     let with_pool_of = |chain_id| {

@@ -110,6 +110,7 @@ fn a_stream_that_is_cut_or_damaged_in_any_entry_is_refused() {
     }
     let [_, first, second, ..] = headers(&stream)[..] else { panic!("too few entries") };
     assert_refused(&place, &[&stream[..first], &stream[second..]].concat(), "damaged");
+    assert_refused(&place, &stream.repeat(2), "goes on after its first backup");
 }
 
 #[test]

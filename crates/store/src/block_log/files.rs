@@ -40,7 +40,7 @@ struct Head {
 pub(super) struct Files {
     folder: Folder,
     /// What each begins with.
-    identity: Header,
+    pub(super) identity: Header,
     file_bytes: u64,
     sector_bytes: u64,
     /// The size of each, and the salt of its records: a store that has lost all other files gets a new one.

@@ -7,7 +7,8 @@
 //!
 //! Each append is one write and one sync, and ends with the floor, so the last sound record of that is all
 //! that an opening needs. A block goes when its file makes way for a newer one, unless it is still to be applied.
-//! Damage costs only the records that it touches, and is no error: the state depends on none of them.
+//! Damage costs only the records that it touches, and is no error: the state depends on none of them. What clients
+//! rely on has [a second copy](vows).
 
 mod ancestors;
 mod anchor;
@@ -16,6 +17,7 @@ mod files;
 mod format_10;
 mod notes;
 mod parts;
+mod vows;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -35,6 +37,7 @@ use self::files::{Files, read_block};
 pub use self::notes::{ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
+use self::vows::Vows;
 use crate::files::{Folder, Header, Log, LogPosition, Name, Records, record_bytes};
 use crate::{Error, Options, Result};
 
@@ -60,6 +63,8 @@ struct State {
     /// Those for the next ending.
     notes: Option<ChainNotes>,
     source_notes: Option<SourceNotes>,
+    /// As their file has them.
+    vows: Vows,
     budget_bytes: u64,
 }
 
@@ -73,6 +78,7 @@ impl BlockLog {
             contents: Contents::default(),
             notes: None,
             source_notes: None,
+            vows: Vows::default(),
             budget_bytes,
         };
         Self {
@@ -94,6 +100,8 @@ impl BlockLog {
             state.contents = state.files.load()?;
             state.notes = state.contents.ending.notes.clone();
             state.source_notes = state.contents.ending.source_notes.clone();
+            state.vows = Vows::read(&self.folder)?;
+            state.vows.restore(&mut state.source_notes);
             *self.source_notes.lock() = state.source_notes.clone().unwrap_or_default();
             // Old blocks stay until maintenance knows whether there is still room for them.
             let extra_bytes = state.files.bytes().saturating_sub(self.least_budget_bytes);
@@ -105,12 +113,19 @@ impl BlockLog {
             if let Some(confirmed) = floor.confirmed.clone() {
                 *floor = floor.clone().raised_to(&confirmed);
             }
+            let mut floor = floor.clone();
+            if state.vows.has_confirmed
+                && floor.confirmed.is_none()
+                && let Some(highest) = floor.declared.clone().or(declared.cloned())
+            {
+                floor = floor.with_confirmed(&highest);
+            }
             state.contents.wait_after(declared.map(|header| header.number));
             if log.folder().is_read_only() {
+                state.contents.ending.floor = floor;
                 return Ok(true);
             }
 
-            let mut floor = state.contents.ending.floor.clone();
             if let Some(declared) = declared {
                 floor = floor.opened_at(declared);
                 // The record that could not be read may be the only one that names a confirmed block.
@@ -148,7 +163,8 @@ impl BlockLog {
     /// Whether the node has confirmed a block to a validator, and so may have the only copy of it. It has, if
     /// a sector that might say so cannot be read.
     pub(crate) fn has_confirmed(&self) -> bool {
-        self.floor().confirmed.is_some() || !self.unread_sectors().is_empty()
+        let state = self.state.lock();
+        state.has_confirmed() || !state.files.unread.is_empty()
     }
 
     pub(crate) fn notes(&self) -> ChainNotes {
@@ -361,12 +377,18 @@ impl BlockLog {
     fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let mut state = self.state.lock();
         state.budget_bytes = self.least_budget_bytes + self.extra_bytes.load(Ordering::Relaxed);
-        let changed = change(&mut state);
+        let mut changed = change(&mut state);
+        if changed.is_ok()
+            && !self.folder.is_read_only()
+            && let Err(error) = state.renew_vows(&self.folder)
+        {
+            changed = Err(error);
+        }
         if let Some(first) = state.contents.changed_from.take() {
             let salt = |file| state.files.salt(file);
             self.ancestors.lock().update(first, state.contents.of(Kind::Checked), salt);
         }
-        self.bytes.store(state.files.bytes(), Ordering::Relaxed);
+        self.bytes.store(state.files.bytes() + state.vows.bytes(), Ordering::Relaxed);
         changed
     }
 }
@@ -396,6 +418,19 @@ fn unless_full(done: Result<()>) -> Result<bool> {
 }
 
 impl State {
+    fn has_confirmed(&self) -> bool {
+        self.vows.has_confirmed || self.contents.ending.floor.confirmed.is_some()
+    }
+
+    /// Brings their file up to date. If the disk is full, the next change tries again.
+    fn renew_vows(&mut self, folder: &Folder) -> Result<()> {
+        let vows = Vows::new(self.has_confirmed(), self.source_notes.as_ref());
+        if vows != self.vows && unless_full(vows.write(folder, self.files.identity))? {
+            self.vows = vows;
+        }
+        Ok(())
+    }
+
     fn read<'a>(&self, entries: impl Iterator<Item = &'a Entry>) -> Result<Vec<SavedBlock>> {
         let read = |entry: &Entry| match &entry.place {
             Place::Logged(location) => self.files.read(*location).transpose(),

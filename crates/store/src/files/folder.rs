@@ -38,6 +38,8 @@ pub(crate) enum Name {
     BlockLog(u32),
     /// The same for the undo log.
     Undo(u32),
+    /// The second copy of what the block log's floor says that clients have been told.
+    Vows,
     /// A part of the header log. Numbers start at zero.
     Headers(u64),
     /// The headers that the sectors of that part have no room for.
@@ -95,6 +97,7 @@ impl Name {
             "proofs.pivots" => Self::Pivots,
             "proofs.pivots.older" => Self::OlderPivots,
             "reserve" => Self::Reserve,
+            "vows" => Self::Vows,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
             "submitted" => Self::Submitted,
@@ -130,6 +133,7 @@ impl fmt::Display for Name {
             Self::Pivots => f.write_str("proofs.pivots"),
             Self::OlderPivots => f.write_str("proofs.pivots.older"),
             Self::Reserve => f.write_str("reserve"),
+            Self::Vows => f.write_str("vows"),
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),
             Self::Headers(number) => write!(f, "headers.{number:08}"),

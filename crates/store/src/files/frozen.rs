@@ -117,6 +117,10 @@ fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
     let folder = &folder.clone().read_only(true);
     let mut files = BTreeMap::new();
     let mut last = None;
+    // It comes first, since the writer changes it after the block log.
+    if let Some(file) = folder.open(Name::Vows)? {
+        files.insert(folder.path(Name::Vows), file);
+    }
     for name in folder.names()? {
         let is_wanted = matches!(
             name,

@@ -8,7 +8,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, SignedHeader, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, StoreFile};
 use larkspur_store::{
-    Applied, ChainNotes, Error, Highest, Options, Result, SavedBlock, Store, Submitted,
+    Applied, ChainNotes, Error, Highest, Options, Result, SavedBlock, Store, Submitted, Tagged,
 };
 use larkspur_trie::EMPTY_ROOT;
 
@@ -274,6 +274,72 @@ fn the_loss_of_any_two_files_leaves_the_floor_where_it_was() {
             }
         }
     }
+}
+
+/// Copies of `sound`, each without one file or with one sector of zeros, and one without its whole block log.
+fn with_one_harm(sound: &SimFs) -> Vec<(String, SimFs)> {
+    let mut disks = Vec::new();
+    for path in sound.files() {
+        if !SimFs::is_block_log(&path) && !path.ends_with("vows") {
+            continue;
+        }
+        let mut harmed = vec![None];
+        for start in (0..sound.size(&path)).step_by(4096) {
+            let mut bytes = sound.read(&path);
+            let end = bytes.len().min(start + 4096);
+            bytes[start..end].fill(0);
+            harmed.push(Some(bytes));
+        }
+        for (at, bytes) in harmed.into_iter().enumerate() {
+            let disk = sound.copy();
+            disk.replace(&path, bytes);
+            disks.push((format!("harm {at} of {path:?}"), disk));
+        }
+    }
+    let disk = sound.copy();
+    sound.block_log_files().iter().for_each(|path| disk.replace(path, None));
+    disks.push(("no block log".into(), disk));
+    disks
+}
+
+#[test]
+fn no_bad_sector_or_lost_file_makes_a_store_or_its_backup_forget_what_clients_were_told() {
+    let chain = Chain::new(3);
+    let (sound, store) = chain.store_at(3);
+    let tag = |number| Some(Tagged { number, hash: chain.header(number).hash() });
+    for number in 1..=2 {
+        let change = |notes: &mut larkspur_store::SourceNotes| {
+            notes.finalized = tag(number);
+            notes.safe = tag(number + 1);
+        };
+        store.reader().change_source_notes(change).unwrap();
+    }
+    store.reader().clone_to(Path::new("/backup")).unwrap();
+    drop(store);
+    for (harm, disk) in with_one_harm(&without_unsynced(&sound)) {
+        for (dir, read_only) in [(SimFs::STORE, true), (SimFs::STORE, false), ("/backup", false)] {
+            let options = Options { read_only, ..options() };
+            let store = Store::open_on(Arc::new(disk.clone()), dir, options).unwrap();
+            let notes = store.reader().source_notes();
+            assert_eq!((notes.finalized, notes.safe), (tag(2), tag(3)), "{dir}, {harm}");
+            assert!(confirmed(&store).is_some(), "{dir}, {harm}");
+        }
+        // The opening has made the second copy again.
+        disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
+        assert_eq!(confirmed(&disk.open_store(options()).unwrap()), Some(3), "{harm}");
+    }
+}
+
+#[test]
+fn tags_that_the_operator_has_dropped_do_not_come_back_from_their_second_copy() {
+    let chain = Chain::new(1);
+    let disk = SimFs::default();
+    let store = disk.open_store(options()).unwrap();
+    for finalized in [Some(Tagged { number: 1, hash: chain.header(1).hash() }), None] {
+        store.reader().change_source_notes(|notes| notes.finalized = finalized).unwrap();
+    }
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
+    assert_eq!(store.reader().source_notes().finalized, None);
 }
 
 #[test]

@@ -206,7 +206,7 @@ impl ChainReader {
     }
 
     /// By how much a fresh header's time may differ from our clock.
-    pub(crate) fn freshness(&self) -> Freshness {
+    pub fn freshness(&self) -> Freshness {
         self.freshness
     }
 

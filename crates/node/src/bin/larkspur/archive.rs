@@ -111,8 +111,13 @@ pub(crate) fn unpack(input: impl Read, dir: &Path) -> Result<()> {
         ensure!(saved.with_context(|| format!("cannot unpack {name:?}"))? == bytes, CUT);
         sums += &source.line(&name);
     }
-    // Whoever writes the stream would otherwise fail on a closed pipe.
-    io::copy(&mut archive.into_inner().take(BUFFER_BYTES as u64), &mut io::sink())?;
+    // An archive ends in zeros. Whoever writes the stream would fail on a closed pipe if those were left unread.
+    let mut rest = Vec::new();
+    archive.into_inner().take(BUFFER_BYTES as u64).read_to_end(&mut rest)?;
+    ensure!(
+        rest.iter().all(|byte| *byte == 0),
+        "the stream goes on after its first backup; was a second appended to the file with `>>`?"
+    );
     Ok(())
 }
 

@@ -131,7 +131,7 @@ fn root_by_node(datadir: &DataDir, parent: &Header, block: &Bytes) -> Result<Opt
             return Ok(None);
         }
     };
-    let header = client.call("larkspur_proposalHeader", json!([proposal["id"], 0]));
+    let header = client.call("larkspur_proposalHeader", json!([proposal["id"], null]));
     client.call("larkspur_dropProposal", json!([proposal["id"]]))?;
     let header = decode_header(&serde_json::from_value::<Bytes>(header?)?)?.header;
     ensure!(

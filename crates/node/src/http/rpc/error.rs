@@ -186,6 +186,7 @@ impl From<Error> for ErrorObjectOwned {
                 ProposalError::Store(_) => INTERNAL_ERROR_CODE,
                 ProposalError::Changes(_)
                 | ProposalError::Malformed
+                | ProposalError::Misdated(_)
                 | ProposalError::TooLarge(_)
                 | ProposalError::MissingCode(_) => INVALID_PARAMS_CODE,
             },

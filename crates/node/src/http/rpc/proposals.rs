@@ -95,11 +95,12 @@ impl OpenProposals {
         )
     }
 
-    /// Takes an id and a timestamp. Returns the header in RLP, with no signatures.
+    /// Takes an id, and a timestamp or null for the node's time. Returns the header in RLP, with no signatures.
     pub(super) fn header(&self, params: &mut Params) -> Result<Value, Error> {
         let proposal = self.get(params.plain(ID_RULE)?)?;
-        let timestamp_ms: U64 = params.plain("the timestamp must be a number of milliseconds")?;
-        let unsigned = SignedHeader::sign(proposal.header(timestamp_ms.to())?, &[]);
+        let given: Option<U64> = params.plain("the timestamp must be a number of milliseconds")?;
+        let timestamp_ms = given.map_or_else(larkspur_sync::Now::unix_ms, |given| given.to());
+        let unsigned = SignedHeader::sign(proposal.header(timestamp_ms)?, &[]);
         Ok(json!(Bytes::from(alloy_rlp::encode(unsigned))))
     }
 
