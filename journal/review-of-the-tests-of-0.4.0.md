@@ -100,3 +100,51 @@ Those copies have not been run on the releases that had the bugs.
 
 The rows on root sources have been mended. `branches` and `going-back` keep a sibling of the same second, and expect no read until its child comes. Those two and `lists` are also played with real hashes under default settings.
 There is a test of a source that limits a filter's addresses, and `a_source_that_lags_never_takes_the_node_back` has a kill.
+
+## The second reading
+
+This is the same check of the changes from `286544c9` to `4578a796`, and of `deb2d022`. It covers the remedies above, which only their author had read. The verdicts are model-labelled, and no test was run for them.
+
+No limit, timing or seed was eased in those commits. One limit stays looser than in 0.3.0, the simulator's operator gives up too much, and two changes cover less than they could.
+
+### Looser
+
+| test or judge | verdict | what would make it good |
+|---|---|---|
+| The simulator's operator | **Looser.** Since `deb2d022` the judge excuses the node's base as well as its highest block. Now the node is also told to give up both at once, even if the base is on the true chain. A node that went back behind that base would pass. The manual has a person name the base only after a second halt. | Name one block at each halt. Excuse a block only if the model says that it was replaced. |
+| `a_block_that_deletes_from_every_page_…` | Stricter than at `286544c9`: the excess over the smaller state's limit may now be neither more than the parity nor more than the undo log. Still **looser than in 0.3.0**, by 59,778 bytes or 2.7%, and the known issue that said so is deleted. P53 goes by the largest recent state, so the old test did ask for more than the promise. | Nothing. The true limit is asserted for every byte, so this replacement is accepted. |
+| `?discport=0` in the harnesses of the command line, `testing/outside` and `testing/interop` | As strict for each assertion: the nodes have the peers that they had before. **Looser for the default**, since `--peer` now leads into discovery, and no story of faults or votes runs so. | Play one story of votes and one of halts with plain URLs. |
+| The simulation of heads, with tags | The seeds, draws and bounds are the same, and it also asserts that each head is of our chain. Slightly **looser** in what it covers: every run now knows the genesis, and none has a file without one. | Give the genesis only to the runs without tags. |
+
+### As strict, or stricter
+
+| test or judge | verdict |
+|---|---|
+| The follower's full disk, the 185%, and the simulator's bound on every byte | As in 0.3.0 again. The known issue of one large tree is capped at a 50th, where it was a 30th. |
+| The rest of `deb2d022` | Stricter. Earlier blocks that were given up are no longer excused, and a file is deleted only if it is really unreadable. |
+| `Overdraft`, and the excuse for crossing a gap | Stricter. One failed call to the disk still counts as harm for the rest of the run. |
+| `willing` | Unchanged for the old stories. In those named `-proved` it excuses -32603 for a block while the source is away, which the manual allows. It would also excuse a block that the node has proved before. |
+| The pending nonce in `lists-proved` | As strict: a count that no transaction explains must be refused with -32001. A node that refused every pending nonce would pass there, so a right nonce rests on the gateway's tests and `senders_test.go`. |
+| `gave`, the subscriber's logs, and the sibling of one second | Stricter. The source adds a false size and difficulty, which the node must not pass on. |
+| `offerWith` | Stricter than `goOnPastDeafPeers`. Beside a deaf peer the first offer has the patient client's time, and a refusal is excused even if another peer could have answered. |
+| `upgrade-read` | Stricter. |
+| The simulation of heads without tags | New. A foreign backend comes only once the node has a state, which is the documented limit. |
+| The gateway's model | Stricter: its headers now have their true gas and blob gas. Its base fee is always 7, so it does not test how the next base fee is worked out. |
+| The misdated blocks of `floor.rs` | Stricter for the new P13. The follower's half is now two tests, which also assert that reads go on. |
+| `a_block_that_is_dated_a_trust_period_too_early_ends_no_trust` | As strict for the new P13 and P47. It adds a peer's block and a crash. |
+| `assert_does_not_go_back`, the announced head, the misdated handover, and the source that lags | Stricter, as the remedies asked. The third copy of a block stays. |
+| Two tests of `net` that now set `discovers: false` | As strict. That keeps their earlier setup. |
+| The missing account in `serve` | As strict. The answer by `snap` was changed on purpose, and both encodings are asserted. |
+| The imitation of BNB Smart Chain | Stricter. |
+| The splits of `validators.rs` and of the simulator's joiner | No assertion was lost, by a comparison of their sorted lines. |
+
+### The adapted reproducers
+
+| reproducer | verdict |
+|---|---|
+| `second_chain_erases_confirmed_blocks` | Fair, and stricter: it also looks for the balance on the disk. |
+| The seven cases of root sources from 0.2.0 | Fair. The stand-in has real roots, and each fault hits the call that the node now makes. Their author saw each show its bug on 0.2.0. |
+| `pinned-denies-transactions`, `filter-skips-heads`, `synced_without_storage`, `given-up-chain`, `right_file_is_ignored` | The changes read as fair. But no release shows those bugs, so **a pass is no evidence**. The last also accepts a halt, as the new P45 does. |
+| The copies that spoil or remove the parity, or heed the key's record | The changes read as fair, and their verdicts are unchanged. They were not run on a release that had the bug. |
+| `scrub_crawls_through_small_codes` | Fair. A mended byte shows as well as a warning that the scrub has got there. |
+| `rot_in_dead_code_costs_the_root` | Slightly **looser.** It no longer shows that the node takes its next block, and it looks for "140" anywhere in the output, where a root may have those digits. It should match "block 140", and then submit. |
