@@ -23,7 +23,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 fn follow_the_manual(place: &Place) {
     let manual = include_str!("../../../../docs/running/operating.md");
     let section = manual.split_once("### Restarting a halted network").unwrap().1;
-    let section = section.split_once("\n#").unwrap().0;
+    let section = section.split("\n#").next().unwrap();
     let blocks = section.split("```sh").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let bin = Path::new(env!("CARGO_BIN_EXE_larkspur")).parent().unwrap();
     let output = Command::new("timeout")
