@@ -328,7 +328,10 @@ fn a_backend_of_another_chain_never_gives_its_block_or_its_hash_for_an_old_numbe
     let mut answer = Value::Null;
     // The headers may take longer than one call has.
     crate::harness::wait_until("the hash", || {
-        answer = proved.it.node.call("eth_call", call.clone());
+        let last = std::mem::replace(&mut answer, proved.it.node.call("eth_call", call.clone()));
+        if answer != last {
+            println!("{answer}");
+        }
         answer.get("result").is_some()
     });
     assert_eq!(answer["result"], json!(proved.chain.lock().blocks[100].hash));
