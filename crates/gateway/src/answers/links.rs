@@ -152,10 +152,15 @@ impl Chain<'_> {
         let highest = self.head.number.min(number.saturating_add(WALKED_BLOCKS));
         let (mut at, mut hash) =
             (number..=highest).find_map(known).ok_or(Unproved::Unlinked(number))?;
+        // Each number is asked for once. Where that gives another chain's header, ours is fetched by its hash.
+        let mut lowest_asked = u64::MAX;
         while at > number {
-            if at - number > 1 && self.link_at_hand(hash).is_none() && self.has_ethereums_headers()
+            if (number + 2..lowest_asked).contains(&at)
+                && self.link_at_hand(hash).is_none()
+                && self.has_ethereums_headers()
             {
-                let numbers = (number + 1..=at).rev().take(HEADERS_AT_ONCE as usize);
+                lowest_asked = at.saturating_sub(HEADERS_AT_ONCE - 1).max(number + 1);
+                let numbers = (lowest_asked..=at).rev();
                 self.fetch_headers(numbers.map(|it| (BY_NUMBER, by_number(it))).collect())?;
             }
             hash = self.link(hash)?.parent_hash;

@@ -314,8 +314,11 @@ fn a_backend_of_another_chain_never_gives_its_block_or_its_hash_for_an_old_numbe
         other.mine(&[]);
     }
     let other = Mutex::new(other);
+    let asked = Arc::new(Mutex::new(0));
+    let counted = asked.clone();
     proved.serve(move |method, params, reply| {
         if method == "eth_getBlockByNumber" && params[0] != "latest" {
+            *counted.lock() += 1;
             reply["result"] = other.lock().result(method, params).unwrap();
         }
     });
@@ -323,6 +326,7 @@ fn a_backend_of_another_chain_never_gives_its_block_or_its_hash_for_an_old_numbe
         proved.it.node.call("eth_getBlockByNumber", json!([U64::from(number), false]))
     };
     assert_eq!(ask(171)["result"], proved.chain.lock().blocks[171].with_hashes());
+    assert!(*asked.lock() < 2 * (300 - 171), "numbers were asked for again and again");
     assert_names_the_flag(&ask(20));
     let call = json!([{ "data": super::old_hashes::READ_ONE }, "latest"]);
     let mut answer = Value::Null;
