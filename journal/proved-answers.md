@@ -112,3 +112,10 @@ The cause was that the node judged the source's answer and then passed it on, so
 Going through every other method found two more ways for the source's word to reach a client. The hash of a sent transaction of an unknown type was not checked, and a pinned backup gave fees that 0.3.0 had saved unproved.
 These changes, with those to heads and forks, added about 470 lines.
 A pinned backup also forgot the tags that its node had given. It links a saved tag like a source's answer, since the backup's block may be of a branch that the chain has left.
+
+## A walk behind a backend of another chain
+
+A walk asks for sixteen headers by number, and for one by its hash if that gave nothing. Behind a backend of another chain, each step asked for its sixteen numbers again: seventeen calls a header. Now each number is asked for once.
+
+That was found because `a_backend_of_another_chain_never_gives_…` failed once: for 120 s its call for an old hash got no result, on a node that said `synced`. The test did not print the error, and now does.
+**The cause is not known.** It did not come back in 176 runs of that test under load, nor in three of its whole program.

@@ -1,6 +1,6 @@
 # The store of format 13: the design
 
-This was written before the code. Each of its three parts has an entry of its own, with what was built and measured.
+This was written before the code. [What was built from it](work-outside-the-product.md) is not in the product yet.
 
 ## The problem
 
