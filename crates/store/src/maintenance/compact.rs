@@ -30,8 +30,11 @@ pub(super) struct Compaction {
 }
 
 impl Compaction {
-    /// Asks the index what is in `files`. Their garbage is never read, so rot in it is harmless.
-    pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Self {
+    /// Asks the index what is in `files`, if there are any. Their garbage is never read, so rot in it is harmless.
+    pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Option<Self> {
+        if files.is_empty() {
+            return None;
+        }
         let index = writer.shared().index.read();
         let is_inside = |record: &Location| files.contains(&record.start.file);
         let pages = fold_pages(&index, writer.options(), |pages: &mut Vec<_>, page| {
@@ -42,7 +45,7 @@ impl Compaction {
         let pages = pages.concat();
         let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
         let codes = codes.map(|(hash, record)| (*record, *hash)).collect();
-        Self { pages: last_first(pages), codes: last_first(codes), held: None, files }
+        Some(Self { pages: last_first(pages), codes: last_first(codes), held: None, files })
     }
 
     pub(super) fn is_done(&self) -> bool {

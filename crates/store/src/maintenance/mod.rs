@@ -8,6 +8,7 @@ mod budget;
 mod choice;
 mod collect;
 mod compact;
+mod deltas;
 mod reclaim;
 mod repack;
 mod reserve;
@@ -18,6 +19,7 @@ mod snapshot_schedule;
 use self::bound::RecentFlat;
 use self::collect::Collector;
 use self::compact::Compaction;
+use self::deltas::Warming;
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
 pub(crate) use self::snapshot::{Loaded, load_snapshot, write_base_snapshot};
@@ -33,6 +35,9 @@ pub(crate) struct Maintenance {
     repacking: Option<Repacking>,
     /// What has been written and deleted since the last repacking began. At an opening that is not known.
     changed_bytes: u64,
+    warming: Option<Warming>,
+    /// The log's count of those when files were last chosen to be folded.
+    cold_reads_at_fold: u64,
     collector: Collector,
     reserve: Reserve,
     recent_flat: RecentFlat,
@@ -63,6 +68,8 @@ impl Maintenance {
             compaction: None,
             repacking: None,
             changed_bytes: u64::MAX,
+            warming: None,
+            cold_reads_at_fold: 0,
             collector,
             reserve: Reserve::find(log.folder())?,
             recent_flat,
