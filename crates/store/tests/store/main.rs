@@ -5,6 +5,7 @@ mod bad_input;
 mod block_log;
 mod chosen_keys;
 mod codes;
+mod cold;
 mod crashes;
 mod damaged_heals;
 mod deletions;
