@@ -52,7 +52,7 @@ impl Default for Options {
             retained_blocks: u64::MAX,
             history_bytes: 512 << 20,
             read_only: false,
-            page_bytes: 32 << 10,
+            page_bytes: (trial("PAGE_KIB", 32) as usize) << 10,
             file_bytes: 4 << 20,
             slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
@@ -183,4 +183,15 @@ impl Options {
     pub(crate) fn shrunken_limit(&self) -> u64 {
         self.inline_limit() as u64 * 3 / 4
     }
+}
+
+/// A setting of a trial, from the environment. It is read once.
+pub(crate) fn trial(name: &str, default: u64) -> u64 {
+    static ALL: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        let setting = |(name, value): (String, String)| {
+            Some((name.strip_prefix("TRIAL_")?.to_owned(), value.parse().ok()?))
+        };
+        std::env::vars().filter_map(setting).collect()
+    });
+    ALL.iter().find(|(it, _)| it == name).map_or(default, |(_, value)| *value)
 }

@@ -433,6 +433,10 @@ impl Log {
         let error = match self.folder.read(&file, buffer, location.start.offset.into()) {
             Ok(()) => match self.folder.open_record(&file, self.salt, location.start, buffer)? {
                 Some((found, body)) if found.read_as() == kind => {
+                    // The rival in which the kernel keeps the deltas: a page leaves its cache once it has been read.
+                    if kind == RecordKind::Page && crate::options::trial("DROPS_PAGES", 0) == 1 {
+                        file.forget(location.start.offset.into()..location.end());
+                    }
                     return Ok(len - body.len()..len);
                 }
                 _ => Error::Damaged(format!("the record at {} fails its checksum", location.start)),

@@ -147,6 +147,13 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn forget(&self, bytes: std::ops::Range<u64>) {
+        let start = bytes.start / 4096 * 4096;
+        let len = std::num::NonZero::new(bytes.end.next_multiple_of(4096) - start);
+        rustix::fs::fadvise(&self.file, start, len, rustix::fs::Advice::DontNeed).ok();
+    }
+
+    #[cfg(target_os = "linux")]
     fn drop_cache(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
     }

@@ -98,6 +98,9 @@ pub trait File: Send + Sync {
     /// Has the device start on a read that is about to be made.
     fn prefetch(&self, _bytes: Range<u64>) {}
 
+    /// Drops the pages with these bytes from the cache.
+    fn forget(&self, _bytes: Range<u64>) {}
+
     /// Drops its clean pages from the cache, so that the next reads show what the device has.
     fn drop_cache(&self) -> io::Result<()> {
         Ok(())

@@ -228,6 +228,10 @@ impl Draft {
 
 /// Whether the delta of a page has room for `bytes` more.
 fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool {
+    // Design B′: every change writes its page again.
+    if crate::options::trial("NO_DELTAS", 0) == 1 {
+        return false;
+    }
     let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes()) + bytes as u64;
     let page_bytes = page.stored.bytes() as usize + bytes;
     let base_bytes = page.stored.base().bytes();

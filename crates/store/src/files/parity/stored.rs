@@ -230,6 +230,10 @@ impl File for Protected {
         self.file.is_cached(offset)
     }
 
+    fn forget(&self, bytes: Range<u64>) {
+        self.file.forget(bytes);
+    }
+
     fn prefetch(&self, bytes: Range<u64>) {
         self.file.prefetch(bytes);
     }
