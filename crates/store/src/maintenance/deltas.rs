@@ -12,11 +12,11 @@ use crate::files::{HeldDeltas, Location, LogPosition};
 use crate::index::fold_pages;
 use crate::write::Writer;
 
-/// A file is folded only if its pages' deltas are a 24th of it. A change adds about 130 bytes to a delta, so
-/// folding writes at most 3 kB for it, however little memory there is. Deltas then settle at about a 40th of the store.
-pub(super) const FOLD_COST: u64 = 24;
+/// A file is folded only if its pages' deltas are a 28th of it. A change adds about 130 bytes to a delta, so
+/// folding writes at most 3.6 kB for it, however little memory there is. Deltas then settle at about a 50th of the store.
+pub(super) const FOLD_COST: u64 = 28;
 
-/// With less room than a 72nd of the store, about half of the deltas would not fit even so, and nothing is folded.
+/// With less room than an 84th of the store, about half of the deltas would not fit even so, and nothing is folded.
 const LEAST_ROOM_DIVISOR: u64 = 3 * FOLD_COST;
 
 /// Warming begins when an eighth of the room is free, so that it does not read again what each write has pushed out.
