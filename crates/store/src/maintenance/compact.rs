@@ -234,6 +234,8 @@ impl Compaction {
             if stored.delta().is_some() {
                 drafts.push(Draft::moved(tree, raw)?);
             } else {
+                // The pages before it are written first, so that their order stays.
+                write_drafts(&mut std::mem::take(&mut drafts), writer.options(), &mut out)?;
                 let record =
                     out.records.push(RecordKind::Page, |out| out.extend_from_slice(raw.base()));
                 out.moved(tree, path, Content::Page { node, base: None, record });
