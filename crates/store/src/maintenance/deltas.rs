@@ -5,16 +5,20 @@
 //!
 //! A store that finds all its pages in the page cache does none of this.
 
+use std::ops::Range;
+
 use larkspur_trie::{Path, Tree};
 
 use super::Maintenance;
+use super::choice::files_to_fold;
+use super::compact::Compaction;
 use crate::files::{HeldDeltas, Location, LogPosition};
 use crate::index::fold_pages;
 use crate::write::Writer;
 
-/// A file is folded only if its pages' deltas are a 28th of it. A change adds about 130 bytes to a delta, so
-/// folding writes at most 3.6 kB for it, however little memory there is. Deltas then settle at about a 50th of the store.
-pub(super) const FOLD_COST: u64 = 28;
+/// Folding moves at most 28 bytes for each that writes add to deltas, however little memory there is. That is about
+/// 3.6 kB for a change, and holds deltas to about a 50th of the store.
+const FOLD_COST: u64 = 28;
 
 /// With less room than an 84th of the store, about half of the deltas would not fit even so, and nothing is folded.
 const LEAST_ROOM_DIVISOR: u64 = 3 * FOLD_COST;
@@ -83,6 +87,55 @@ impl Warming {
     }
 }
 
+/// The pace of folding. Were each file folded once it is worth that, all files of a join would come due together.
+#[derive(Debug)]
+pub(super) struct Folding {
+    /// What it may still move. It can be overdrawn by one compaction.
+    credit_bytes: i64,
+    /// The size of the deltas, and the log's count of cold reads, at the end of the last step of maintenance.
+    delta_bytes: u64,
+    cold_reads: u64,
+}
+
+impl Folding {
+    pub(super) fn new(writer: &Writer) -> Self {
+        let delta_bytes = writer.space().delta_bytes();
+        Self { credit_bytes: 0, delta_bytes, cold_reads: writer.shared().log.cold_reads() }
+    }
+
+    /// Credits it for the writes since the last step, if pages have been read from the device meanwhile.
+    pub(super) fn begin_step(&mut self, writer: &Writer) {
+        let space = writer.space();
+        if writer.shared().log.cold_reads() > self.cold_reads {
+            let earned_bytes = FOLD_COST * space.delta_bytes().saturating_sub(self.delta_bytes);
+            let most_bytes = earned_bytes.max(space.compacted_together_bytes(writer.options()));
+            self.credit_bytes = (self.credit_bytes + earned_bytes as i64).min(most_bytes as i64);
+        }
+    }
+
+    pub(super) fn end_step(&mut self, writer: &Writer) {
+        *self = Self { credit_bytes: self.credit_bytes, ..Self::new(writer) };
+    }
+
+    /// Whether deltas have outgrown their room, and it has credit.
+    pub(super) fn is_due(&self, writer: &Writer) -> bool {
+        let space = writer.space();
+        let room_bytes = writer.shared().log.deltas().room_bytes() as u64;
+        self.credit_bytes > 0
+            && writer.meta().position.head().is_some()
+            && HeldDeltas::memory_for(space.delta_bytes()) > room_bytes
+            && room_bytes >= space.live_bytes() / LEAST_ROOM_DIVISOR
+    }
+
+    /// Begins to fold some of the `removable` files, if any is worth it.
+    pub(super) fn begin(&mut self, writer: &Writer, removable: Range<u32>) -> Option<Compaction> {
+        let files = files_to_fold(writer, removable, LEAST_ROOM_DIVISOR, u64::MAX);
+        let compaction = Compaction::begin(writer, files)?;
+        self.credit_bytes -= compaction.bytes_left(writer.space()) as i64;
+        Some(compaction)
+    }
+}
+
 impl Maintenance {
     /// Gives deltas the memory that the history leaves. Until a root is held, the download has the history's.
     pub(crate) fn allow_deltas(&self, writer: &Writer, holds_root: bool) {
@@ -119,20 +172,5 @@ impl Maintenance {
             self.warming = Some(warming);
         }
         has_advanced && !has_pushed_out
-    }
-
-    /// Whether deltas have outgrown their room, and pages have been read from the device since this was last so.
-    pub(super) fn take_need_to_fold(&mut self, writer: &Writer) -> bool {
-        let log = &writer.shared().log;
-        let space = writer.space();
-        let room_bytes = log.deltas().room_bytes() as u64;
-        let needs_to_fold = writer.meta().position.head().is_some()
-            && log.cold_reads() > self.cold_reads_at_fold
-            && HeldDeltas::memory_for(space.delta_bytes()) > room_bytes
-            && room_bytes >= space.live_bytes() / LEAST_ROOM_DIVISOR;
-        if needs_to_fold {
-            self.cold_reads_at_fold = log.cold_reads();
-        }
-        needs_to_fold
     }
 }

@@ -19,7 +19,7 @@ mod snapshot_schedule;
 use self::bound::RecentFlat;
 use self::collect::Collector;
 use self::compact::Compaction;
-use self::deltas::Warming;
+use self::deltas::{Folding, Warming};
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
 pub(crate) use self::snapshot::{Loaded, load_snapshot, write_base_snapshot};
@@ -36,8 +36,7 @@ pub(crate) struct Maintenance {
     /// What has been written and deleted since the last repacking began. At an opening that is not known.
     changed_bytes: u64,
     warming: Option<Warming>,
-    /// The log's count of those when files were last chosen to be folded.
-    cold_reads_at_fold: u64,
+    folding: Folding,
     collector: Collector,
     reserve: Reserve,
     recent_flat: RecentFlat,
@@ -69,7 +68,7 @@ impl Maintenance {
             repacking: None,
             changed_bytes: u64::MAX,
             warming: None,
-            cold_reads_at_fold: 0,
+            folding: Folding::new(writer),
             collector,
             reserve: Reserve::find(log.folder())?,
             recent_flat,
