@@ -59,6 +59,7 @@ impl Maintenance {
             // No opening goes on with the draft of an earlier one, and a full disk needs its room.
             log.folder().remove(Name::SnapshotDraft)?;
         }
+        writer.make_way_for(0);
         let mut collector = Collector::default();
         let mut recent_flat = RecentFlat::default();
         recent_flat.observe(writer.meta(), collector.take_flat_bytes(writer.meta()));

@@ -219,7 +219,7 @@ impl Writer {
         self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
     }
 
-    /// Has the held deltas make way for the plan of so many `edits`.
+    /// Has the held deltas make way for a write of so many `edits`, and for the compaction after it.
     pub(crate) fn make_way_for(&self, edits: usize) {
         self.shared.log.deltas().lend(self.options.plan_bytes(edits));
     }

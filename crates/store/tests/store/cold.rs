@@ -15,8 +15,8 @@ const SLOTS: u64 = 46_000;
 
 const BLOCK_SLOTS: u64 = 4;
 
-/// About what the history and the plan of such a block take.
-const OTHER_BYTES: usize = 40_000;
+/// About what the history takes, and what is set aside for compaction.
+const OTHER_BYTES: usize = 470_000;
 
 fn options(delta_bytes: usize) -> Options {
     Options { retained_roots: 1, file_bytes: 50_000, delta_bytes, ..Options::default() }

@@ -229,7 +229,9 @@ impl Features {
         let draws =
             [Self::draw, Self::draw_with_rot, Self::draw_with_trials, Self::draw_with_little_slack];
         let mut features = pick(rng, &draws)(seed);
-        features.options.delta_bytes = pick(rng, &[200_000, 500_000, 2 << 20, 1 << 30]);
+        // Compaction has the first part.
+        features.options.delta_bytes = 9 * features.options.file_bytes as usize
+            + pick(rng, &[50_000, 200_000, 1 << 20, 1 << 30]);
         Self { is_cold: true, ..features }
     }
 
