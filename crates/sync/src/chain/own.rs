@@ -16,6 +16,11 @@ use crate::resume::Resume;
 impl Chain {
     /// Notes where a store stands that has just been opened.
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
+        // These came while there was no anchor to hold them against.
+        let unchecked = match self.base() {
+            None => Vec::from_iter(self.headers().window().cloned()),
+            Some(_) => Vec::new(),
+        };
         let (next_blocks, later_blocks) = resume.saved_blocks.split_at(count_next_blocks(resume));
         self.saved_blocks = later_blocks.to_vec();
         self.blocks.set_old(resume.old_blocks.clone());
@@ -33,17 +38,23 @@ impl Chain {
         let judged = |own: &TrustedHeader| (own.clone(), self.known.validators.verdict(own));
         self.known.standing.base = resume.held.position.base().map(judged);
         self.known.standing.lost = resume.lost.as_ref().map(judged);
-        let highest = self.known.standing.declared().next().map(|(highest, _)| highest.hash());
         // What the node knows of the chain that is given up goes with it.
-        let is_given_up = highest.is_some() && highest == self.known.standing.given_up;
-        if is_given_up {
+        let standing = &self.known.standing;
+        let is_given_up =
+            standing.declared().next().is_some_and(|(it, _)| standing.is_given_up(it));
+        if is_given_up && self.known.anchor().is_none() {
             self.known.validators.forget_two_chains();
             self.known.equivocations = Equivocations::default();
             self.unannounced.clear();
+        }
+        if is_given_up {
             self.saved_blocks.clear();
         }
         self.resume_links(resume);
         self.recover_handovers(&resume.handovers);
+        for header in &unchecked {
+            self.check_against_anchor(header);
+        }
         if let Some(base) = self.vouched_base() {
             self.known.validators.recall(&base, self.known.unix_ms);
             self.check_for_equivocation(&base);
