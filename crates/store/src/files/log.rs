@@ -491,8 +491,10 @@ impl Log {
 
     /// Whether a sample of `records` is in the page cache.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
-        let is_cached = |Location { start, .. }| {
-            self.file(start.file).is_none_or(|file| file.is_cached(start.offset.into()))
+        // The table at the start of a page is read so often that it outlasts the rest in the cache.
+        let is_cached = |record: Location| {
+            let middle = record.end() - record.bytes().div_ceil(2);
+            self.file(record.start.file).is_none_or(|file| file.is_cached(middle))
         };
         records.step_by(SAMPLE_ONE_IN).all(is_cached)
     }

@@ -17,6 +17,7 @@ mod note;
 mod os;
 mod ownership;
 mod parity;
+mod parts;
 mod pin;
 mod probe;
 mod protect;

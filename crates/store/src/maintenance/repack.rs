@@ -69,9 +69,9 @@ impl Repacking {
             let pages = self.next_pages(writer, bytes - read_bytes);
             for (indexed, raw) in pages.iter().zip(writer.shared().read_pages(&pages)) {
                 read_bytes += indexed.stored.bytes();
-                let (page, base) = raw?.decode_with_base()?;
+                let (page, lost_bytes) = raw?.decode_with_loss()?;
                 let delta_bytes = indexed.stored.delta().map_or(0, |delta| delta.bytes());
-                let waste_bytes = delta_bytes + base.lost_bytes(&page) as u64;
+                let waste_bytes = delta_bytes + lost_bytes as u64;
                 if is_tiny(writer, indexed) || waste_bytes > indexed.stored.bytes() / WASTE_DIVISOR
                 {
                     due.push(Due::of(indexed.tree, &page));

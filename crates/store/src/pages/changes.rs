@@ -11,7 +11,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{Kind, Malformed, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
-use crate::codec::{put_bytes, require, take_bytes, take_hash};
+use crate::codec::{put_bytes, require, take, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -100,24 +100,20 @@ fn differing<'a>(
     (&from[..from.len() - after], &to[..to.len() - after])
 }
 
-/// The entries after the changes that fill `range` of `buffer`. `applies` is shown the key and the
-/// bytes of each change, in ascending order, and says whether it is made.
+/// The entries after the changes that fill `range` of `buffer`. `note` is shown the key of each.
 pub(super) fn apply_changes(
     kind: Kind,
     buffer: &mut Vec<u8>,
     mut entries: &[Entry],
     mut range: Range<usize>,
-    applies: &mut dyn FnMut(&B256, Range<usize>) -> bool,
+    note: &mut dyn FnMut(&B256),
 ) -> Result<Vec<Entry>, Malformed> {
     let mut merged = Vec::with_capacity((entries.len() + range.len() / 32).next_power_of_two());
     let mut last = None;
     while !range.is_empty() {
-        let start = range.start;
         let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;
         require(last.replace(key).is_none_or(|last| precedes(&last, &key)))?;
-        if !applies(&key, start..range.start) {
-            continue;
-        }
+        note(&key);
         let before;
         (before, entries) = entries.split_at(count_before(entries, &key));
         merged.extend_from_slice(before);
@@ -130,7 +126,7 @@ pub(super) fn apply_changes(
         let mut slots = old.map_or_else(Extent::default, |old| old.slots);
         if !nested.is_empty() {
             let old = unpack_inline(buffer, slots.range())?;
-            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut |_, _| true)?;
+            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut |_| {})?;
             let mut packed = Vec::with_capacity(slots.range().len() + nested.range().len());
             pack(INLINE, buffer, &new, &mut packed);
             slots = Extent::append(&packed, buffer);
@@ -141,24 +137,44 @@ pub(super) fn apply_changes(
     Ok(merged)
 }
 
-/// Appends the encoded `changes`, and among them in their order the `others`, each with its key.
-pub(super) fn merge_changes<'a>(
+/// Takes the changes whose keys come `before` some key off the front of `changes`.
+#[inline(always)]
+pub(super) fn take_changes<'a>(
     kind: Kind,
-    changes: &[u8],
-    others: impl Iterator<Item = (&'a B256, &'a [u8])>,
-    out: &mut Vec<u8>,
-) -> Result<(), Malformed> {
-    let mut rest = 0..changes.len();
-    for (key, other) in others {
-        let start = rest.start;
-        while !rest.is_empty() && changes[rest.clone()] < key.0[..] {
-            take_change(kind, changes, &mut rest)?;
-        }
-        out.extend_from_slice(&changes[start..rest.start]);
-        out.extend_from_slice(other);
+    changes: &mut &'a [u8],
+    before: impl Fn(&B256) -> bool,
+) -> Result<&'a [u8], Malformed> {
+    let all = *changes;
+    while first_key(changes).is_some_and(&before) {
+        Change::take(kind, changes)?;
     }
-    out.extend_from_slice(&changes[rest]);
-    Ok(())
+    Ok(&all[..all.len() - changes.len()])
+}
+
+/// The key of the first of `changes`.
+#[inline(always)]
+pub(super) fn first_key(changes: &[u8]) -> Option<&B256> {
+    changes.first_chunk::<32>().map(Into::into)
+}
+
+/// One change, among the bytes that it was read from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Change<'a> {
+    pub key: &'a B256,
+    /// Empty for a deletion.
+    pub value: &'a [u8],
+    /// The changes to an account's inline storage.
+    pub nested: &'a [u8],
+}
+
+impl<'a> Change<'a> {
+    #[inline(always)]
+    pub(super) fn take(kind: Kind, rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let key = take(rest, size_of::<B256>())?.try_into().map_err(|_| Malformed)?;
+        let value = take_bytes(rest)?;
+        let nested = if kind == Kind::Account { take_bytes(rest)? } else { &[] };
+        Ok(Self { key, value, nested })
+    }
 }
 
 /// The first change in `range`, as an entry whose `slots` are the nested changes.

@@ -211,6 +211,11 @@ impl Hashed {
         Some(self.builder.top(self.trees[tree]? as usize))
     }
 
+    /// The top node of each tree that is not empty.
+    pub fn tops(&self) -> &[NodeRef] {
+        self.builder.batch.refs()
+    }
+
     /// The root of a tree.
     #[inline]
     pub fn root(&self, tree: usize) -> B256 {

@@ -1,0 +1,43 @@
+//! Reading parts of records, for a caller that has checksums of its own.
+//!
+//! Nothing here reports an error. A caller whose check fails reads the whole record, which parity may mend, and
+//! any damage is found in the usual way.
+
+use super::log::Log;
+use super::record::{self, FRAME_BYTES, Location, RecordKind};
+
+impl Log {
+    /// The bytes of `parts`, one after another. Those that cannot be read are zeros.
+    pub(crate) fn read_parts(&self, parts: &[Location]) -> Vec<u8> {
+        let mut buffer = vec![0; parts.iter().map(|part| part.bytes() as usize).sum()];
+        let mut rest = &mut buffer[..];
+        for part @ Location { start, .. } in parts {
+            let bytes;
+            (bytes, rest) = rest.split_at_mut(part.bytes() as usize);
+            if self
+                .file(start.file)
+                .is_none_or(|it| it.read_at(bytes, start.offset.into()).is_err())
+            {
+                bytes.fill(0);
+            }
+        }
+        buffer
+    }
+
+    /// The start of the body of `record`, if `front` is the start of that record, and it is of this very `kind`.
+    /// The body has been checked only if `front` is the whole record.
+    pub(crate) fn open_front<'a>(
+        &self,
+        record: Location,
+        kind: RecordKind,
+        front: &'a [u8],
+    ) -> Option<&'a [u8]> {
+        let is_sound = if front.len() as u64 == record.bytes() {
+            record::open(self.salt(), record.start, front).is_some()
+        } else {
+            record::framed_length(self.salt(), record.start, front) == Some(record.len.get())
+        };
+        let (found, body) = front.get(FRAME_BYTES..)?.split_first()?;
+        (is_sound && *found == kind as u8).then_some(body)
+    }
+}
