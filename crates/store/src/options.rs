@@ -36,6 +36,10 @@ pub struct Options {
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
     /// The lists of its plan may take as much again.
     pub write_bytes: usize,
+    /// Whether writes read pages through maps of the files. A change then takes less processor time
+    /// (journal/a-table-in-front-of-each-page.md). It is off by default, since the kernel counts the cached files that a
+    /// process has mapped as its resident memory. Turn it on where the state fits in memory, and no limit goes by that figure.
+    pub maps_files: bool,
     /// The number of a base that a heal may replace on a disk too small for both, though it has confirmed blocks.
     pub give_up_root: Option<u64>,
 }
@@ -54,6 +58,7 @@ impl Default for Options {
             slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
             write_bytes: usize::MAX,
+            maps_files: false,
             give_up_root: None,
         }
     }

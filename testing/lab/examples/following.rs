@@ -51,6 +51,9 @@ struct Args {
     /// Before each run, drop all but this share of the store from the page cache. The newest files stay.
     #[arg(long)]
     cached: Option<f64>,
+    /// Read pages through maps of the files.
+    #[arg(long)]
+    map: bool,
 }
 
 fn main() -> Result<()> {
@@ -117,8 +120,10 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
     let retained_roots = scenario.chain.retained_roots;
     let write_bytes = args.write_mib << 20;
     let began = Instant::now();
-    let mut store =
-        Store::open(dir, Options { retained_roots, write_bytes, ..Options::default() })?;
+    let mut store = Store::open(
+        dir,
+        Options { retained_roots, write_bytes, maps_files: args.map, ..Options::default() },
+    )?;
     println!("opened in {:.2?}, {}", began.elapsed(), in_use(dir)?);
     let validators = Validators::new(scenario.seed, &scenario.chain);
     let mut head = store.head().context("the first state is not complete")?;

@@ -3,21 +3,27 @@
 //! Nothing here reports an error. A caller whose check fails reads the whole record, which parity may mend, and
 //! any damage is found in the usual way.
 
+use std::sync::Arc;
+
 use super::log::Log;
+use super::map::copy_all;
 use super::record::{self, FRAME_BYTES, Location, RecordKind};
+use super::system::File;
 
 impl Log {
     /// The bytes of `parts`, one after another. Those that cannot be read are zeros.
-    pub(crate) fn read_parts(&self, parts: &[Location]) -> Vec<u8> {
+    /// If it `may_map` their files, it reads them all in one call.
+    pub(crate) fn read_parts(&self, parts: &[Location], may_map: bool) -> Vec<u8> {
+        let files = self.files_of(parts);
+        if may_map && let Some(buffer) = copy_from_maps(parts, &files) {
+            return buffer;
+        }
         let mut buffer = vec![0; parts.iter().map(|part| part.bytes() as usize).sum()];
         let mut rest = &mut buffer[..];
-        for part @ Location { start, .. } in parts {
+        for (part, file) in parts.iter().zip(files) {
             let bytes;
             (bytes, rest) = rest.split_at_mut(part.bytes() as usize);
-            if self
-                .file(start.file)
-                .is_none_or(|it| it.read_at(bytes, start.offset.into()).is_err())
-            {
+            if file.is_none_or(|file| file.read_at(bytes, part.start.offset.into()).is_err()) {
                 bytes.fill(0);
             }
         }
@@ -40,4 +46,12 @@ impl Log {
         let (found, body) = front.get(FRAME_BYTES..)?.split_first()?;
         (is_sound && *found == kind as u8).then_some(body)
     }
+}
+
+fn copy_from_maps(parts: &[Location], files: &[Option<Arc<dyn File>>]) -> Option<Vec<u8>> {
+    let mut mapped = Vec::with_capacity(parts.len());
+    for (part, file) in parts.iter().zip(files) {
+        mapped.push(file.as_ref()?.mapped(part.start.offset.into()..part.end())?);
+    }
+    copy_all(&mapped)
 }

@@ -12,8 +12,8 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{
-    Hasher, Kind, Leaves, Malformed, NodeRef, Parts, Path, Span, SplitKey, Value, precedes,
-    shared_nibbles,
+    Branches, Hasher, Kind, Leaves, Malformed, NodeRef, Parts, Path, SMALL_SUBTREE, Span, SplitKey,
+    Value, precedes, shared_nibbles,
 };
 
 use super::changes::{Change, apply_changes, encode_changes, first_key, take_changes};
@@ -275,7 +275,6 @@ fn replace_changes(
 type Runs = Vec<(Range<usize>, usize)>;
 
 /// Hashes the changed sections of many pages together, and then the branches above those.
-#[derive(Default)]
 pub(crate) struct DeltaHasher {
     hasher: Hasher,
     leaves: Leaves,
@@ -283,6 +282,12 @@ pub(crate) struct DeltaHasher {
 }
 
 impl DeltaHasher {
+    /// One with room for so many pages.
+    pub(crate) fn new(pages: usize) -> Self {
+        let hasher = Hasher::with_capacity(pages * SMALL_SUBTREE);
+        Self { hasher, leaves: Leaves::with_capacity(4 * BUFFER_BYTES), runs: Runs::new() }
+    }
+
     /// Adds a page that has been [edited](NextDelta::edit), and returns true, unless it has no leaf left.
     pub(crate) fn add(&mut self, delta: &mut NextDelta, log: &Log) -> Result<bool> {
         loop {
@@ -308,20 +313,33 @@ impl DeltaHasher {
     pub(crate) fn finish(self, deltas: &mut [&mut NextDelta]) -> Vec<NodeRef> {
         let hashed = self.hasher.finish();
         let mut nodes = hashed.tops().iter();
-        let mut tops = Hasher::default();
-        let mut subtrees = Vec::new();
-        for NextDelta { open, .. } in deltas {
-            subtrees.clear();
-            for row in &mut open.rows {
-                if let (State::Changed, Some(node)) = (row.state, &mut row.node) {
+        for NextDelta { open, .. } in deltas.iter_mut() {
+            for row in open.rows.iter_mut().filter(|row| row.state == State::Changed) {
+                if let Some(node) = &mut row.node {
                     *node = *nodes.next().expect("each changed section has been added");
                 }
-                if let Some(subtree) = row.subtree() {
-                    subtrees.push(subtree);
-                }
             }
-            Outline { path: open.indexed.path, subtrees: &subtrees }.add_to(&mut tops);
         }
-        tops.finish().tops().to_vec()
+        // Nearly every page is one branch, whose children are its sections.
+        let mut branches = Branches::with_capacity(deltas.len());
+        let mut others = Hasher::default();
+        let mut are_branches = Vec::with_capacity(deltas.len());
+        for NextDelta { open: OpenPage { indexed, rows, .. }, .. } in deltas {
+            let depth = indexed.path.depth();
+            let is_branch = rows.iter().all(|row| row.path.depth() == depth + 1);
+            if is_branch {
+                branches.add(
+                    rows.iter().filter_map(|it| Some((it.path.nibble(depth), it.node.as_ref()?))),
+                );
+            } else {
+                let subtrees = &Vec::from_iter(rows.iter().filter_map(Row::subtree));
+                Outline { path: indexed.path, subtrees }.add_to(&mut others);
+            }
+            are_branches.push(is_branch);
+        }
+        let others = others.finish();
+        let mut nodes = [others.tops().iter(), branches.nodes().iter()];
+        let next = |is_branch| nodes[usize::from(is_branch)].next().copied();
+        are_branches.into_iter().filter_map(next).collect()
     }
 }

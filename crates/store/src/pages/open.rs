@@ -46,13 +46,17 @@ impl OpenPage {
         if page.stored.base().bytes() > WHOLE_BYTES {
             log.prefetch([page.stored.base()].into_iter());
         }
-        Ok(Self::read_all(log, &[(page, spans)])?.remove(0))
+        Ok(Self::read_all(log, &[(page, spans)], false)?.remove(0))
     }
 
     /// The same for pages that have been [prefetched](RawPage::prefetch): first all tables, and then all sections.
-    pub(crate) fn read_all(log: &Log, wanted: &[(&IndexedPage, &[Span])]) -> Result<Vec<Self>> {
+    pub(crate) fn read_all(
+        log: &Log,
+        wanted: &[(&IndexedPage, &[Span])],
+        may_map: bool,
+    ) -> Result<Vec<Self>> {
         let fronts = Vec::from_iter(wanted.iter().map(|(page, _)| front(page.stored.base())));
-        let mut bytes = Bytes::from(log.read_parts(&fronts));
+        let mut bytes = Bytes::from(log.read_parts(&fronts, may_map));
         let mut pages = Vec::with_capacity(wanted.len());
         let mut delta = Vec::new();
         for ((page, _), front) in wanted.iter().zip(fronts) {
@@ -71,7 +75,7 @@ impl OpenPage {
                 readers.push((page, spans));
             }
         }
-        let mut bytes = Bytes::from(log.read_parts(&parts));
+        let mut bytes = Bytes::from(log.read_parts(&parts, may_map));
         for ((page, spans), part) in readers.into_iter().zip(parts) {
             page.leaves = bytes.split_to(part.bytes() as usize).into();
             if !page.check_sections(spans) {
@@ -101,7 +105,7 @@ impl OpenPage {
         };
         if first_leaf > front.len() {
             let longer = base.part(0..first_leaf).expect("a record has a frame");
-            return Self::of_front(log, indexed, log.read_parts(&[longer]).into(), buffer);
+            return Self::of_front(log, indexed, log.read_parts(&[longer], false).into(), buffer);
         }
         let is_whole = front.len() as u64 == base.bytes();
         if !is_whole && !table.is_intact(body) {

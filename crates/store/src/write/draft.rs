@@ -84,7 +84,9 @@ impl Draft {
         let wanted = Vec::from_iter(pages.iter().map(|(page, at)| (page, &spans[at.clone()])));
         let mut drafts = Vec::with_capacity(wanted.len());
         for (open, (indexed, spans)) in
-            OpenPage::read_all(planner.log, &wanted)?.into_iter().zip(wanted)
+            OpenPage::read_all(planner.log, &wanted, planner.options.maps_files)?
+                .into_iter()
+                .zip(wanted)
         {
             let (page, delta) = NextDelta::decode(open, spans)?;
             drafts.push(Self::new(indexed.tree, page, Origin::Delta(delta)));
@@ -247,7 +249,7 @@ pub(super) fn write_deltas(
     planner: &Planner<'_>,
     out: &mut Changes,
 ) -> Result<()> {
-    let mut hasher = DeltaHasher::default();
+    let mut hasher = DeltaHasher::new(drafts.len());
     let mut scratch = Vec::new();
     let mut deltas = Vec::with_capacity(drafts.len());
     let mut reverts = Vec::with_capacity(drafts.len());
