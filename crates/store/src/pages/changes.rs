@@ -8,10 +8,11 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, precedes};
+use larkspur_trie::{Kind, Malformed, Path, SplitKey, Value, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
-use crate::codec::{put_bytes, require, take, take_bytes, take_hash};
+use super::scan::Run;
+use crate::codec::{put_bytes, put_number, require, take, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -57,47 +58,60 @@ fn encode_change(
     out.extend_from_slice(&key.0);
     put_bytes(value.of(buffer), out);
     if kind == Kind::Account {
-        let mut nested = Vec::new();
+        let start = out.len();
+        out.push(0);
         if !same_slots && new.is_some() {
-            let from = unpack_inline(buffer, old_slots.range())?;
-            let to = unpack_inline(buffer, slots.range())?;
-            let differing = differing(buffer, (old_slots, &from), (slots, &to));
-            encode_changes(Kind::Slot, buffer, differing, &mut nested)?;
+            encode_inline_changes(old_slots.within(buffer), slots.within(buffer), out)?;
+            set_length(start, out);
         }
-        put_bytes(&nested, out);
     }
     Ok(())
 }
 
-/// The slots of two packed lists, without those that lie where both start or end with the same bytes.
-fn differing<'a>(
-    buffer: &[u8],
-    (old, from): (Extent, &'a [Entry]),
-    (new, to): (Extent, &'a [Entry]),
-) -> (&'a [Entry], &'a [Entry]) {
-    const WORD: usize = 16;
-    let old_bytes = old.of(buffer);
-    let new_bytes = new.of(buffer);
-    let starts = old_bytes.as_chunks::<WORD>().0.iter().zip(new_bytes.as_chunks::<WORD>().0);
-    let first = old.range().start + WORD * starts.take_while(|(a, b)| a == b).count();
-    let ends = old_bytes.as_rchunks::<WORD>().1.iter().rev();
-    let ends = ends.zip(new_bytes.as_rchunks::<WORD>().1.iter().rev());
-    let end = old.range().end - WORD * ends.take_while(|(a, b)| a == b).count();
-
-    let before = from.partition_point(|slot| slot.value.range().end <= first);
-    let from = &from[before..];
-    let to = &to[before..];
-    // A packed key depends on the one before it, so the same bytes do not show that it is the same.
-    let is_same = |(a, b): &(&Entry, &Entry)| {
-        let at = a.value.range();
-        let other = b.value.range();
-        at.start >= end
-            && (old.range().end - at.start, at.len())
-                == (new.range().end - other.start, other.len())
-            && a.key == b.key
+/// Appends the changes that turn some inline storage into another. Neither is decoded.
+fn encode_inline_changes(
+    from: Value<'_>,
+    to: Value<'_>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let mut put = |key: SplitKey<'_>, value: &[u8]| {
+        out.extend_from_slice(&key.join().0);
+        put_bytes(value, out);
     };
-    let after = from.iter().rev().zip(to.iter().rev()).take_while(is_same).count();
-    (&from[..from.len() - after], &to[..to.len() - after])
+    let mut from = Run::of(&Path::ROOT, from);
+    let mut to = Run::of(&Path::ROOT, to);
+    let mut next_old = from.next(Kind::Slot)?;
+    while let Some(new) = to.next(Kind::Slot)? {
+        let mut is_same = false;
+        while let Some(old) = next_old.take_if(|old| !new.key.precedes(old.key)) {
+            if old.key == new.key {
+                is_same = old.value.as_slice() == new.value.as_slice();
+            } else {
+                put(old.key, &[]);
+            }
+            next_old = from.next(Kind::Slot)?;
+        }
+        if !is_same {
+            put(new.key, new.value.as_slice());
+        }
+    }
+    while let Some(old) = next_old {
+        put(old.key, &[]);
+        next_old = from.next(Kind::Slot)?;
+    }
+    Ok(())
+}
+
+/// Puts the length of all that follows the byte at `start` of `out` in the place of that byte.
+fn set_length(start: usize, out: &mut Vec<u8>) {
+    let len = out.len() - start - 1;
+    if len < 0x80 {
+        out[start] = len as u8;
+    } else {
+        let mut number = Vec::new();
+        put_number(len, &mut number);
+        out.splice(start..=start, number);
+    }
 }
 
 /// The entries after the changes that fill `range` of `buffer`. `note` is shown the key of each.

@@ -29,13 +29,13 @@ use crate::Result;
 use crate::codec::require;
 use crate::files::{Log, RecordKind, Records};
 
-/// Room for one leaf as it was and as it becomes, with some inline storage.
-const BUFFER_BYTES: usize = 1 << 10;
+/// Room for one leaf as it was and as it becomes.
+const BUFFER_BYTES: usize = 256;
 
 /// A page that is being given its next delta.
 #[derive(Debug)]
 pub(crate) struct NextDelta {
-    open: OpenPage,
+    open: Box<OpenPage>,
     /// What its base has of the leaves that are decoded, and where the last delta's changes to those are.
     /// Both are in the buffer of the decoded page.
     base: Vec<Entry>,
@@ -44,7 +44,7 @@ pub(crate) struct NextDelta {
 
 impl NextDelta {
     /// The leaves that `open` now has in the ascending `spans`, for which it has been read.
-    pub(crate) fn decode(open: OpenPage, spans: &[Span]) -> Result<(Page, Self), Malformed> {
+    pub(crate) fn decode(open: Box<OpenPage>, spans: &[Span]) -> Result<(Page, Self), Malformed> {
         let IndexedPage { tree, path, .. } = open.indexed;
         let kind = tree.kind();
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
@@ -191,7 +191,7 @@ impl NextDelta {
 
     /// Adds the delta, once the hasher has given the page this `node`.
     pub(crate) fn put(&self, node: NodeRef, records: &mut Records) -> Range<usize> {
-        let OpenPage { indexed, rows, changes, base_tag, grown_bytes, .. } = &self.open;
+        let OpenPage { indexed, rows, changes, base_tag, grown_bytes, .. } = &*self.open;
         let IndexedPage { tree, path, stored, .. } = *indexed;
         let heading = Heading { tree, path, node, base: Some(stored.base()) };
         let delta = Delta::new(heading, *base_tag, *grown_bytes, changes);
@@ -234,9 +234,14 @@ fn base_entries(
             while rest.first().is_some_and(|span| precedes(&span.last, &key)) {
                 rest = &rest[1..];
             }
-            if rest.first().is_some_and(|span| span.contains(&key)) {
+            if let Some(span) = rest.first().filter(|span| span.contains(&key)) {
+                if key == span.last {
+                    rest = &rest[1..];
+                }
                 let is_next = entries.last().is_none_or(|last| precedes(&last.key, &key));
                 require(is_next && row.path.covers(&key) && kind.admits(leaf.value.as_slice()))?;
+                // Inline storage is written twice more: with the delta's changes, and with the new ones.
+                buffer.reserve(3 * leaf.slots.packed.as_slice().len());
                 let value = Extent::append(leaf.value.as_slice(), buffer);
                 let slots = Extent::append(leaf.slots.packed.as_slice(), buffer);
                 entries.push(Entry { key, value, slots });
@@ -285,7 +290,7 @@ impl DeltaHasher {
     /// One with room for so many pages.
     pub(crate) fn new(pages: usize) -> Self {
         let hasher = Hasher::with_capacity(pages * SMALL_SUBTREE);
-        Self { hasher, leaves: Leaves::with_capacity(4 * BUFFER_BYTES), runs: Runs::new() }
+        Self { hasher, leaves: Leaves::with_capacity(4 << 10), runs: Runs::new() }
     }
 
     /// Adds a page that has been [edited](NextDelta::edit), and returns true, unless it has no leaf left.
@@ -324,7 +329,8 @@ impl DeltaHasher {
         let mut branches = Branches::with_capacity(deltas.len());
         let mut others = Hasher::default();
         let mut are_branches = Vec::with_capacity(deltas.len());
-        for NextDelta { open: OpenPage { indexed, rows, .. }, .. } in deltas {
+        for delta in deltas {
+            let OpenPage { indexed, rows, .. } = &*delta.open;
             let depth = indexed.path.depth();
             let is_branch = rows.iter().all(|row| row.path.depth() == depth + 1);
             if is_branch {

@@ -13,8 +13,9 @@ use super::record::{RawPage, read_delta_body};
 use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, Row, Table, Tag, checksum};
-use crate::Result;
+use crate::codec::take;
 use crate::files::{Location, Log, RecordKind};
+use crate::{Error, Result};
 
 /// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
 const WHOLE_BYTES: u64 = 6 << 10;
@@ -42,7 +43,7 @@ pub(crate) struct OpenPage {
 
 impl OpenPage {
     /// Reads one page, with the sections that the ascending `spans` reach.
-    pub(crate) fn read(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Self> {
+    pub(crate) fn read(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
         if page.stored.base().bytes() > WHOLE_BYTES {
             log.prefetch([page.stored.base()].into_iter());
         }
@@ -50,18 +51,20 @@ impl OpenPage {
     }
 
     /// The same for pages that have been [prefetched](RawPage::prefetch): first all tables, and then all sections.
+    #[expect(clippy::vec_box, reason = "each is moved several times, and is large")]
     pub(crate) fn read_all(
         log: &Log,
         wanted: &[(&IndexedPage, &[Span])],
         may_map: bool,
-    ) -> Result<Vec<Self>> {
+    ) -> Result<Vec<Box<Self>>> {
         let fronts = Vec::from_iter(wanted.iter().map(|(page, _)| front(page.stored.base())));
-        let mut bytes = Bytes::from(log.read_parts(&fronts, may_map));
+        let bytes = Bytes::from(log.read_parts(&fronts, may_map));
+        let mut rest = &bytes[..];
         let mut pages = Vec::with_capacity(wanted.len());
         let mut delta = Vec::new();
         for ((page, _), front) in wanted.iter().zip(fronts) {
-            let front = bytes.split_to(front.bytes() as usize).into();
-            pages.push(match Self::of_front(log, page, front, &mut delta)? {
+            let front = take(&mut rest, front.bytes() as usize)?;
+            pages.push(match Self::of_front(log, page, (front, &bytes), &mut delta)? {
                 Some(page) => page,
                 None => Self::whole(log, page)?,
             });
@@ -85,15 +88,16 @@ impl OpenPage {
         Ok(pages)
     }
 
-    /// The page whose base starts with `front`, unless anything is amiss with that. Its delta is read into `buffer`.
+    /// The page whose base starts with `front`, which lies in `all`, unless anything is amiss with that.
+    /// Its delta is read into `buffer`.
     fn of_front(
         log: &Log,
         indexed: &IndexedPage,
-        front: Bytes,
+        (front, all): (&[u8], &Bytes),
         buffer: &mut Vec<u8>,
-    ) -> Result<Option<Self>> {
+    ) -> Result<Option<Box<Self>>> {
         let base = indexed.stored.base();
-        let Some(mut body) = log.open_front(base, RecordKind::Page, &front) else {
+        let Some(mut body) = log.open_front(base, RecordKind::Page, front) else {
             return Ok(None);
         };
         let Ok(table) = Holes::skip(&mut body).and_then(|_| Table::of(body)) else {
@@ -105,7 +109,8 @@ impl OpenPage {
         };
         if first_leaf > front.len() {
             let longer = base.part(0..first_leaf).expect("a record has a frame");
-            return Self::of_front(log, indexed, log.read_parts(&[longer], false).into(), buffer);
+            let longer = Bytes::from(log.read_parts(&[longer], false));
+            return Self::of_front(log, indexed, (&longer, &longer), buffer);
         }
         let is_whole = front.len() as u64 == base.bytes();
         if !is_whole && !table.is_intact(body) {
@@ -119,14 +124,15 @@ impl OpenPage {
             return Ok(None);
         }
         let Ok(rows) = table.rows(leaf_bytes, &delta) else { return Ok(None) };
-        let mut page = Self { first_leaf, ..Self::new(indexed, rows, &delta) };
+        let mut page = Self::new(indexed, rows, &delta);
+        page.first_leaf = first_leaf;
         if is_whole {
-            page.set_all_leaves(front.slice(first_leaf..));
+            page.set_all_leaves(all.slice_ref(&front[first_leaf..]).into());
         }
         Ok(Some(page))
     }
 
-    fn whole(log: &Log, indexed: &IndexedPage) -> Result<Self> {
+    fn whole(log: &Log, indexed: &IndexedPage) -> Result<Box<Self>> {
         let raw = RawPage::read(log, indexed)?;
         let (table, leaves) = raw.table_and_leaves()?;
         let delta = raw.parsed_delta()?;
@@ -135,8 +141,8 @@ impl OpenPage {
         Ok(page)
     }
 
-    fn new(indexed: &IndexedPage, rows: Vec<Row>, delta: &Delta<'_>) -> Self {
-        Self {
+    fn new(indexed: &IndexedPage, rows: Vec<Row>, delta: &Delta<'_>) -> Box<Self> {
+        Box::new(Self {
             indexed: *indexed,
             rows,
             changes: delta.changes.to_vec(),
@@ -146,7 +152,7 @@ impl OpenPage {
             first_leaf: 0,
             leaves: Bytes::new(),
             skipped_bytes: 0,
-        }
+        })
     }
 
     /// Reads all its sections.
@@ -154,7 +160,7 @@ impl OpenPage {
         let leaves = RawPage::read(log, &self.indexed)?.into_leaves()?;
         let expected = self.rows.last().map_or(0, |row| row.leaves.end as usize);
         if leaves.len() != expected {
-            return Err(crate::Error::replaced(self.indexed.stored.base()));
+            return Err(Error::replaced(self.indexed.stored.base()));
         }
         self.set_all_leaves(leaves);
         Ok(())
@@ -172,8 +178,10 @@ impl OpenPage {
     #[inline]
     pub(super) fn rows_in(&self, span: &Span) -> Range<usize> {
         let end = self.rows.partition_point(|row| !precedes(&span.last, row.path.first_key()));
-        let before = self.rows[..end].iter().rev();
-        end - before.take_while(|row| !precedes(&row.path.span().last, &span.first)).count()..end
+        let is_reached = |Row { path, .. }: &&Row| {
+            !precedes(path.first_key(), &span.first) || path.covers(&span.first)
+        };
+        end - self.rows[..end].iter().rev().take_while(is_reached).count()..end
     }
 
     /// What is to be read next of its base, if anything: all from the first section that `spans` reach to the last.

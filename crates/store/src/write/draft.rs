@@ -249,6 +249,9 @@ pub(super) fn write_deltas(
     planner: &Planner<'_>,
     out: &mut Changes,
 ) -> Result<()> {
+    if !drafts.iter().any(|draft| matches!(draft.origin, Origin::Delta(_))) {
+        return Ok(());
+    }
     let mut hasher = DeltaHasher::new(drafts.len());
     let mut scratch = Vec::new();
     let mut deltas = Vec::with_capacity(drafts.len());

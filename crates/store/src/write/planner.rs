@@ -22,11 +22,11 @@ use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
-/// A page that gets a delta is decoded only in part, so this many times as much of those fits in a chunk.
-const DECODED_DIVISOR: usize = 3;
+/// A page that gets a delta is read only in part, so this many times as much of those fits in a chunk.
+const DECODED_DIVISOR: usize = 4;
 
-/// A chunk has at most this many pages of a block. However small a page is, its draft takes about 8 KiB.
-const MAX_CHANGED_PAGES: usize = 48;
+/// A chunk has at most this many pages of a block. However small a page is, its draft takes about 4 KiB.
+const MAX_CHANGED_PAGES: usize = 96;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
