@@ -130,7 +130,7 @@ impl<'a> Trail<'a> {
     }
 
     /// The page that `key` would be in, if there is one, with the section for that key.
-    pub(super) fn open(&mut self, key: &B256) -> Result<Option<OpenPage>> {
+    pub(super) fn open(&mut self, key: &B256) -> Result<Option<Box<OpenPage>>> {
         let mut open = None;
         self.read_with(&Path::new(key, 64), |trail, page| {
             open = Some(OpenPage::read(&trail.shared.log, page, &[Span::only(*key)])?);
