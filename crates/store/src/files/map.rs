@@ -104,3 +104,28 @@ pub(super) fn copy_all(parts: &[Mapped<'_>]) -> Option<Vec<u8>> {
 pub(super) fn copy_all(_: &[Mapped<'_>]) -> Option<Vec<u8>> {
     None
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn parts_are_copied_as_the_file_has_them_and_not_at_all_once_it_has_lost_one() {
+        let file = tempfile::tempfile().unwrap();
+        let map = FileMap::default();
+        assert_eq!(copy_all(&[map.part(&file, 0..10).unwrap()]), None);
+        let bytes = Vec::from_iter((0..100_000u32).flat_map(u32::to_le_bytes));
+        file.write_all_at(&bytes, 0).unwrap();
+
+        let places =
+            Vec::from_iter((0..3 * CALL_PARTS).map(|at| at * 97..at * 97 + at % 9_000 + 1));
+        let part = |at: &Range<usize>| map.part(&file, at.start as u64..at.end as u64).unwrap();
+        let parts = Vec::from_iter(places.iter().map(part));
+        let expected = Vec::from_iter(places.into_iter().flat_map(|at| &bytes[at]).copied());
+        assert!(copy_all(&parts) == Some(expected));
+        file.set_len(250_000).unwrap();
+        assert_eq!(copy_all(&parts), None);
+    }
+}

@@ -38,6 +38,7 @@ mod returning_sectors;
 mod rollbacks;
 mod room;
 mod script;
+mod sections;
 mod sectors;
 mod single_faults;
 mod snapshots;
