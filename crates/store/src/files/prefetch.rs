@@ -21,9 +21,11 @@ const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
 impl Log {
     /// Whether a sample of `records` is in memory.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
-        let is_cached = |record @ Location { start, .. }| {
+        // The table at the start of a page is read so often that it outlasts the rest in the cache.
+        let is_cached = |record: Location| {
+            let middle = record.end() - record.bytes().div_ceil(2);
             self.deltas().has(record)
-                || self.file(start.file).is_none_or(|file| file.is_cached(start.offset.into()))
+                || self.file(record.start.file).is_none_or(|file| file.is_cached(middle))
         };
         let seems_cached = records.step_by(SAMPLE_ONE_IN).all(is_cached);
         if !seems_cached {
