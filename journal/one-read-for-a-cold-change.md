@@ -12,7 +12,7 @@ The aims were 1.2 I/Os for a change, at most 1.5 times the bytes that 0.3.0 writ
 ## How it was measured
 
 A copy of `testing/lab/examples/following.rs` applied uniform blocks to a bare store in a memory control group, and the kernel counted the device's I/Os. Each block had to give its root.
-The machine was shared, at a load of 100 to 300, so the counts hold and no time does. **Each figure is one run.** All were taken with the pages and deltas of format 12.
+The machine was shared, at a load of 100 to 300, so the counts hold and no time does. **Each figure is one run.** All but two rows were taken with the pages and deltas of format 12.
 
 The *full* state is that of `cloud.toml`: 70 million leaves, 3.56 GB, blocks of 2,000 and 512 MiB with the page cache. The *small* one has a 16th of the leaves in pages of the same sizes, and blocks of 1,000.
 Its process takes more than a 16th of the memory, and its page cache is a third to a fifth of the store. So its I/Os compare only with each other.
@@ -25,7 +25,7 @@ Its process takes more than a 16th of the memory, and its page cache is a third 
 | the same after a restart, as compaction catches up: to 2.8 million | 1.71 to 1.82 | 4.3 to 5.5 | 200 | 144 |
 | the kernel keeps the deltas, and a page leaves its cache once it is read: to 3.4 million | 1.82 to 1.99 | 3.9 to 5.6 | 177 | 127 |
 | **deltas in memory, with about 80 MB for them** | **1.09 to 1.10** | 4.7 to 4.9 | 71 | 195 |
-| the same with about 55 MB, which is what `--memory 256MiB` leaves | @69@ |
+| the same with about 55 MB, which is what `--memory 256MiB` leaves | **1.34 to 1.35** | 4.5 to 4.6 | 72 | 164 |
 
 | small state, for a change | device reads | written, kB | over 0.3.0 |
 |---|--:|--:|--:|
@@ -36,9 +36,11 @@ Its process takes more than a 16th of the memory, and its page cache is a third 
 | deltas in memory; folding may move 24 bytes for each that deltas gain | | 3.8 | 1.1 |
 | **the same with 28** | **1.01** | 4.2 to 4.3 | 1.25 |
 | the same with 32 | | 5.0 | 1.5 |
+| with a table in front of each page: only in the log | 1.43 to 1.49 | 3.4 | 1.0 |
+| **the same, in memory** | **1.06 to 1.13** | 3.8 to 3.9 | 1.15 |
 | skewed changes (Zipf 1.0, with a larger page cache): only in the log; in memory | 1.00; 0.86 | 3.0; 3.2 | |
 
-The two rivals are in commit 066336a6, behind settings in the environment.
+The rows for 24, 28 and 32 folded each file once it was worth that. At an even pace, 28 wrote the same. The two rivals are in commit 066336a6, behind settings in the environment.
 
 - **B′** has one read and needs no memory. But at 40 kB written and 30 read, the volume's 125 MB/s end at 1,800 changes a second.
 - **Leaving the deltas to the kernel** was expected to come close, since it needs no setting and outlasts a kill. It gained nothing. The live deltas lie among four times as much garbage, and compaction's writes pass through the same cache.
@@ -49,7 +51,7 @@ The two rivals are in commit 066336a6, behind settings in the environment.
 | part | without | with |
 |---|---|---|
 | Holding deltas, before any are folded: changes 250,000 to 500,000 of the full state | 1.21 reads | 1.01 |
-| Folding: the million changes before it began, against the steady state | 1.32 reads and rising, with 123 MB of deltas | 1.09, with 71 MB |
+| Folding: the last 250,000 changes before it began, against the steady state | 1.32 reads and rising, with 123 MB of deltas | 1.09, with 71 MB |
 | Folding at an even pace, and not each file once it is worth it (that run had a cost of 24) | 1.09 to 1.52 reads and 1.9 to 7.7 kB, in waves | 1.09 to 1.10 and 4.7 to 4.9 kB |
 | Warming, for a read of an account of the full state | 1.87 calls, 1.40 device reads | 1.00 and 0.91 |
 | All of it, for a scan of an eighth of the full state's accounts (93 MB) | 14,500 calls, 6,600 device reads | 2,800 and 1,600 |
@@ -65,16 +67,24 @@ It also replaces the walk that looked for such a file on a full disk. It does no
 
 The shares of `--memory` already came to nearly all of it, so deltas have none of their own. They use what the history and the write under way leave of theirs.
 At first that left out compaction, whose step takes about 36 MB and used to fit in the write's share. A real node with `--memory 256MiB` then reached 298 MB while it served a joiner.
-With that set aside, 256 MiB leave about 55 MB. The full state needs 80, which takes `--memory 320MiB` with 16 held roots.
+With that set aside, 256 MiB leave about 55 MB. The full state needs 80. By the shares, that takes `--memory 320MiB` with 16 held roots.
 
-@LAB@
+The lab confirmed this with a real node at `--memory 256MiB`, on a volume of 3,000 I/Os a second, 125 MB/s and 1 ms, with 320 MiB in all. It had half of the full state, aged by 350,000 changes,
+and followed 1,000 uniform changes a second. The reads include the scrub's, and the peaks include the index and 24 MB of the program's file.
+
+| the real node | reads for a change | written, kB | peak memory, MiB |
+|---|--:|--:|--:|
+| following, over six minutes | 1.16 to 1.20 | 3.3 to 5.8 | 233 |
+| while one node joined from it | 1.38 to 1.40 | | 258 |
+
+That join took 40 s, which is 356 Mbit/s. The aim of 600 is not met. The volume did only 1,400 of its 3,000 reads a second, and three busy cores ran the server, the joiner and the lab.
 
 A store holds nothing and folds nothing until it has found pages that are not cached. So a node whose state fits in the page cache writes exactly what it did.
 
 ## A start
 
 An opening reads no delta. After a kill and a few blocks, the full state's store read its last 195,000 deltas in 5,900 I/Os and 241 MB. A volume of 3,000 I/Os a second would take 2 s.
-Under blocks without a pause, warming gets one step for each block, and took between 150 and 250 blocks.
+Under blocks without a pause, warming gets one step for each block, and took about 200 blocks.
 
 ## Pages as large as at 180 GB
 
@@ -85,7 +95,7 @@ Six million accounts lay in 4,096 pages of 72 kB, with blocks of 500. The contro
 | only in the log | 2.0 to 2.2 | 70 to 76 | 3.0 and 9.3 | up to a 33rd |
 | in memory | 1.1 | 70 to 72 | 4.0 and 6.8 | up to a 42nd |
 
-The rest is a projection. At 180 GB the deltas need 4 GB, and so `--memory 9GiB`. Warming reads about 12 GB in 300,000 I/Os, which is 100 s of an idle volume.
+The rest is a projection. At 180 GB the deltas need 4 GB, and so `--memory 9GiB`. Warming reads at least 12 GB in 300,000 I/Os, which is 100 s of an idle volume.
 An aged store first folds once through all its pages, at the pace of its changes: about 50 million, or 14 hours at 1,000 a second.
 
 **With such pages the volume's bytes run out first.** A change to an account moves about 77 kB, so 125 MB/s end at 1,600 a second, where two I/Os ended at 1,500.
