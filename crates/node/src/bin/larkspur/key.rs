@@ -53,7 +53,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         at: String,
     },
-    /// Print the bearer token for a node's admin_addPeer and admin_removePeer. Keep it secret
+    /// Print the bearer token for a node's admin_addPeer, admin_removePeer and larkspur_propose. Keep it secret
     Token {
         /// The node's data folder
         #[arg(long, value_name = "DIR")]

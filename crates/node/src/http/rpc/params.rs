@@ -156,6 +156,24 @@ impl<'a> Params<'a> {
         name: &str,
         most_bytes: usize,
     ) -> Result<Option<T>, Error> {
+        self.parse_object(name, most_bytes, |json| from_str(&respelled(json)))
+    }
+
+    /// The same for an object that go-ethereum does not have, and whose fields therefore have one spelling.
+    pub(super) fn own_object<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        most_bytes: usize,
+    ) -> Result<Option<T>, Error> {
+        self.parse_object(name, most_bytes, |json| from_str(json))
+    }
+
+    fn parse_object<T>(
+        &mut self,
+        name: &str,
+        most_bytes: usize,
+        parse: impl Fn(&str) -> serde_json::Result<Option<T>>,
+    ) -> Result<Option<T>, Error> {
         let Some(json) = self.rest.next() else { return Ok(None) };
         if json.get().len() > most_bytes {
             return Err(Error::Params(format!("{name} is over {} KiB", most_bytes >> 10)));
@@ -164,8 +182,7 @@ impl<'a> Params<'a> {
             return Err(Error::Params(format!("{name} has over {MAX_OBJECT_VALUES} values")));
         }
         // The complaint may quote a value.
-        from_str(&respelled(json.get()))
-            .map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
+        parse(json.get()).map_err(|why| Error::Params(format!("{name}: {:.200}", why.to_string())))
     }
 
     /// A list of at most `most` numbers; none, if it is left out.
@@ -207,6 +224,11 @@ impl<'a> Params<'a> {
             (json.len() <= MAX_BLOCK_ID_BYTES).then(|| from_str(json).ok())?
         })?;
         Ok(Some(self.tags.resolve(block)))
+    }
+
+    /// Whether the next is a string.
+    pub(super) fn is_text(&self) -> bool {
+        self.rest.as_slice().first().is_some_and(|json| json.get().starts_with('"'))
     }
 
     /// Whether the next is left out or `null`. If so it is passed over.
