@@ -64,7 +64,7 @@ pub use files::{
     Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
     is_store_folder, read_either_way,
 };
-pub use files::{Mapped, Parity, mapped_buffer_bytes, mended_sectors};
+pub use files::{Parity, mapped_buffer_bytes, mended_sectors};
 pub use gaps::Gaps;
 pub use header_log::HEADER_FILE_NUMBERS;
 pub use import::Import;

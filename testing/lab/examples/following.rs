@@ -54,9 +54,6 @@ struct Args {
     /// Before each run, drop all but this share of the store from the page cache. The newest files stay.
     #[arg(long)]
     cached: Option<f64>,
-    /// Read pages through maps of the files.
-    #[arg(long)]
-    map: bool,
 }
 
 fn main() -> Result<()> {
@@ -124,13 +121,7 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
     let write_bytes = args.write_mib << 20;
     let began = Instant::now();
     let delta_bytes = args.delta_mib << 20;
-    let options = Options {
-        retained_roots,
-        write_bytes,
-        delta_bytes,
-        maps_files: args.map,
-        ..Options::default()
-    };
+    let options = Options { retained_roots, write_bytes, delta_bytes, ..Options::default() };
     let mut store = Store::open(dir, options)?;
     println!("opened in {:.2?}, {}", began.elapsed(), in_use(dir)?);
     let validators = Validators::new(scenario.seed, &scenario.chain);

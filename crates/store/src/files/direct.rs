@@ -134,11 +134,6 @@ impl DirectAppends {
         Ok(true)
     }
 
-    /// Whether the file may still lack a byte before `end`.
-    pub(super) fn has_queued_before(&self, end: u64) -> bool {
-        self.0.state.lock().parts.front().is_some_and(|(first, _)| end > *first)
-    }
-
     /// Where the last append ends, or zero.
     pub(super) fn end(&self) -> u64 {
         self.0.state.lock().end

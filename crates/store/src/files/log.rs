@@ -414,12 +414,6 @@ impl Log {
         self.files.read().get(&number).cloned()
     }
 
-    /// The file of each of `records`.
-    pub(super) fn files_of(&self, records: &[Location]) -> Vec<Option<Arc<dyn File>>> {
-        let files = self.files.read();
-        records.iter().map(|record| files.get(&record.start.file).cloned()).collect()
-    }
-
     /// Fills `buffer`, which is as long as the record, and returns where in it the body is.
     pub(crate) fn read(
         &self,

@@ -13,7 +13,6 @@ use rustix::io::Errno;
 
 use super::direct::DirectAppends;
 use super::lock::FolderLock;
-use super::map::{FileMap, Mapped};
 use super::records::Part;
 use super::system::{Cache, File, FileSystem, Lock};
 
@@ -94,17 +93,11 @@ struct OsFile {
     file: fs::File,
     path: PathBuf,
     direct: DirectAppends,
-    map: FileMap,
 }
 
 impl OsFile {
     fn new(file: fs::File, path: &Path) -> Arc<Self> {
-        Arc::new(Self {
-            file,
-            path: path.into(),
-            direct: DirectAppends::default(),
-            map: FileMap::default(),
-        })
+        Arc::new(Self { file, path: path.into(), direct: DirectAppends::default() })
     }
 }
 
@@ -136,14 +129,6 @@ impl File for OsFile {
         let file = reopen((&self.file, &self.path), fs::File::options().write(true))?;
         file.write_all_at(bytes, offset)?;
         file.sync_data()
-    }
-
-    fn mapped(&self, bytes: std::ops::Range<u64>) -> Option<Mapped<'_>> {
-        if self.direct.has_queued_before(bytes.end) {
-            None
-        } else {
-            self.map.part(&self.file, bytes)
-        }
     }
 
     #[cfg(target_os = "linux")]

@@ -64,12 +64,6 @@ impl Location {
         self.bytes().saturating_sub(FRAME_BYTES as u64 + 1)
     }
 
-    /// The bytes `at` these offsets from its start, if there are any.
-    pub(crate) fn part(&self, at: Range<usize>) -> Option<Self> {
-        let len = NonZeroU32::new(at.len() as u32)?;
-        Some(Self { start: self.start.after(at.start as u64), len })
-    }
-
     /// The offset after its last byte.
     pub(crate) fn end(&self) -> u64 {
         u64::from(self.start.offset) + self.bytes()

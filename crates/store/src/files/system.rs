@@ -11,7 +11,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::map::Mapped;
 use super::parity::Parity;
 use super::records::Part;
 
@@ -89,11 +88,6 @@ pub trait File: Send + Sync {
     /// Durably writes `bytes`, which were written at `offset`, there once more. It need not be open for writing.
     fn rewrite(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
-    }
-
-    /// These bytes in a map of the file, if it can have one.
-    fn mapped(&self, _bytes: Range<u64>) -> Option<Mapped<'_>> {
-        None
     }
 
     /// Whether the byte at `offset` can be read without waiting for the device.

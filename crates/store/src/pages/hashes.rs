@@ -75,7 +75,7 @@ impl<'a> Section<'a> {
     }
 
     /// Adds its largest subtrees that are small or have at most `most_bytes` to `outlines`.
-    /// It takes its own small subtrees off the start of `small`.
+    /// It takes its own usual sections off the start of `small`.
     fn outline<'s>(
         &self,
         most_bytes: usize,
@@ -131,7 +131,7 @@ impl Page {
         Ok(all)
     }
 
-    /// For a page that may keep no hashes of small subtrees. A proof would hash its leaves again at each depth.
+    /// For a page that may keep no hashes of sections. A proof would hash its leaves again at each depth.
     pub(crate) fn learn_hashes_if_it_has_none(&mut self) {
         let is_coarse = std::mem::take(&mut self.is_coarse);
         if is_coarse || self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
@@ -146,7 +146,7 @@ impl Page {
 pub(crate) struct PageHashes {
     /// The node that starts at its path.
     pub node: NodeRef,
-    /// Its largest small subtrees. A page that is small itself is its own.
+    /// Its usual sections. A page that is small itself is its own.
     pub subtrees: Vec<Subtree>,
 }
 
@@ -169,7 +169,7 @@ pub(crate) fn hash_leaves(sections: &[Section<'_>]) -> Vec<NodeRef> {
     nodes
 }
 
-/// The largest small subtrees of each section. Only those that its page does not know are hashed.
+/// The usual sections that each of these would have as a page. Only those that its page does not know are hashed.
 pub(crate) fn small_subtrees(sections: &[Section<'_>]) -> Vec<Vec<Subtree>> {
     let mut all = Vec::new();
     let mut unknown = Vec::new();

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 
-use alloy_primitives::Bytes;
 use larkspur_trie::{Span, Value, precedes};
 
 use super::holes::Holes;
@@ -13,8 +12,7 @@ use super::record::{RawPage, read_delta_body};
 use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, Row, Table, Tag, checksum};
-use crate::codec::take;
-use crate::files::{Location, Log, RecordKind};
+use crate::files::{Log, RecordKind};
 use crate::{Error, Result};
 
 /// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
@@ -34,111 +32,76 @@ pub(crate) struct OpenPage {
     pub(super) base_tag: Tag,
     pub(super) grown_bytes: i32,
     pub(super) is_hashed: bool,
-    /// Where in the record of its base the leaves start.
-    first_leaf: usize,
-    /// Some of those leaves, and how many bytes of them come before.
-    leaves: Bytes,
+    /// Some of its base's leaves, and how many bytes of leaves come before those.
+    leaves: Vec<u8>,
     skipped_bytes: usize,
 }
 
 impl OpenPage {
-    /// Reads one page, with the sections that the ascending `spans` reach.
-    pub(crate) fn read(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
+    /// Reads a page that has not been [prefetched](RawPage::prefetch), with the sections that the ascending `spans` reach.
+    pub(crate) fn read_alone(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
         if page.stored.base().bytes() > WHOLE_BYTES {
             log.prefetch([page.stored.base()].into_iter());
         }
-        Ok(Self::read_all(log, &[(page, spans)], false)?.remove(0))
+        Self::read(log, page, spans, &mut Default::default())
     }
 
-    /// The same for pages that have been [prefetched](RawPage::prefetch): first all tables, and then all sections.
-    #[expect(clippy::vec_box, reason = "each is moved several times, and is large")]
-    pub(crate) fn read_all(
-        log: &Log,
-        wanted: &[(&IndexedPage, &[Span])],
-        may_map: bool,
-    ) -> Result<Vec<Box<Self>>> {
-        let fronts = Vec::from_iter(wanted.iter().map(|(page, _)| front(page.stored.base())));
-        let bytes = Bytes::from(log.read_parts(&fronts, may_map));
-        let mut rest = &bytes[..];
-        let mut pages = Vec::with_capacity(wanted.len());
-        let mut delta = Vec::new();
-        for ((page, _), front) in wanted.iter().zip(fronts) {
-            let front = take(&mut rest, front.bytes() as usize)?;
-            pages.push(match Self::of_front(log, page, (front, &bytes), &mut delta)? {
-                Some(page) => page,
-                None => Self::whole(log, page)?,
-            });
-        }
-
-        let mut parts = Vec::with_capacity(pages.len());
-        let mut readers = Vec::with_capacity(pages.len());
-        for (page, (_, spans)) in pages.iter_mut().zip(wanted) {
-            if let Some(part) = page.part_for(spans) {
-                parts.push(part);
-                readers.push((page, spans));
-            }
-        }
-        let mut bytes = Bytes::from(log.read_parts(&parts, may_map));
-        for ((page, spans), part) in readers.into_iter().zip(parts) {
-            page.leaves = bytes.split_to(part.bytes() as usize).into();
-            if !page.check_sections(spans) {
-                page.read_whole(log)?;
-            }
-        }
-        Ok(pages)
-    }
-
-    /// The page whose base starts with `front`, which lies in `all`, unless anything is amiss with that.
-    /// Its delta is read into `buffer`.
-    fn of_front(
+    /// The same for one that has been. `scratch` is room for its table and its delta.
+    pub(crate) fn read(
         log: &Log,
         indexed: &IndexedPage,
-        (front, all): (&[u8], &Bytes),
-        buffer: &mut Vec<u8>,
-    ) -> Result<Option<Box<Self>>> {
+        spans: &[Span],
+        scratch: &mut [Vec<u8>; 2],
+    ) -> Result<Box<Self>> {
+        if indexed.stored.base().bytes() > WHOLE_BYTES
+            && let Some((mut page, table_end)) =
+                Self::read_table(log, indexed, FRONT_BYTES, scratch)?
+        {
+            if page.read_sections(log, table_end, spans).is_none() {
+                page.read_whole(log)?;
+            }
+            return Ok(page);
+        }
+        let raw = RawPage::read(log, indexed)?;
+        let (table, leaves) = raw.table_and_leaves()?;
+        let delta = raw.parsed_delta()?;
+        let mut page = Self::new(indexed, table.rows(leaves.len(), &delta)?, &delta);
+        page.set_all_leaves(leaves)?;
+        Ok(page)
+    }
+
+    /// The page without any section, and where its table ends in the record, unless anything is amiss with that.
+    /// The table is first looked for in so many `front_bytes`.
+    fn read_table(
+        log: &Log,
+        indexed: &IndexedPage,
+        front_bytes: usize,
+        scratch: &mut [Vec<u8>; 2],
+    ) -> Result<Option<(Box<Self>, usize)>> {
         let base = indexed.stored.base();
-        let Some(mut body) = log.open_front(base, RecordKind::Page, front) else {
+        let [front, delta] = scratch;
+        let Some(mut body) = log.read_front((base, RecordKind::Page), front_bytes, front) else {
             return Ok(None);
         };
         let Ok(table) = Holes::skip(&mut body).and_then(|_| Table::of(body)) else {
             return Ok(None);
         };
-        let first_leaf = front.len() - body.len() + table.bytes;
-        let Some(leaf_bytes) = (base.bytes() as usize).checked_sub(first_leaf) else {
-            return Ok(None);
-        };
-        if first_leaf > front.len() {
-            let longer = base.part(0..first_leaf).expect("a record has a frame");
-            let longer = Bytes::from(log.read_parts(&[longer], false));
-            return Self::of_front(log, indexed, (&longer, &longer), buffer);
+        let table_end = front_bytes - body.len() + table.bytes;
+        if table_end > front_bytes {
+            return Self::read_table(log, indexed, table_end, scratch);
         }
-        let is_whole = front.len() as u64 == base.bytes();
-        if !is_whole && !table.is_intact(body) {
+        if !table.is_intact(body) {
             return Ok(None);
         }
         let delta = match indexed.stored.delta() {
-            Some(at) => Delta::of(read_delta_body(log, at, buffer)?)?,
+            Some(at) => Delta::of(read_delta_body(log, at, delta)?)?,
             None => Delta::empty(table.heading),
         };
         if indexed.check(&table.heading, &delta).is_err() {
             return Ok(None);
         }
-        let Ok(rows) = table.rows(leaf_bytes, &delta) else { return Ok(None) };
-        let mut page = Self::new(indexed, rows, &delta);
-        page.first_leaf = first_leaf;
-        if is_whole {
-            page.set_all_leaves(all.slice_ref(&front[first_leaf..]).into());
-        }
-        Ok(Some(page))
-    }
-
-    fn whole(log: &Log, indexed: &IndexedPage) -> Result<Box<Self>> {
-        let raw = RawPage::read(log, indexed)?;
-        let (table, leaves) = raw.table_and_leaves()?;
-        let delta = raw.parsed_delta()?;
-        let mut page = Self::new(indexed, table.rows(leaves.len(), &delta)?, &delta);
-        page.set_all_leaves(raw.into_leaves()?);
-        Ok(page)
+        let rows = table.rows(base.bytes() as usize - table_end, &delta).ok();
+        Ok(rows.map(|rows| (Self::new(indexed, rows, &delta), table_end)))
     }
 
     fn new(indexed: &IndexedPage, rows: Vec<Row>, delta: &Delta<'_>) -> Box<Self> {
@@ -149,29 +112,47 @@ impl OpenPage {
             base_tag: delta.base_tag,
             grown_bytes: delta.grown_bytes,
             is_hashed: delta.is_hashed(),
-            first_leaf: 0,
-            leaves: Bytes::new(),
+            leaves: Vec::new(),
             skipped_bytes: 0,
         })
     }
 
-    /// Reads all its sections.
-    pub(super) fn read_whole(&mut self, log: &Log) -> Result<()> {
-        let leaves = RawPage::read(log, &self.indexed)?.into_leaves()?;
-        let expected = self.rows.last().map_or(0, |row| row.leaves.end as usize);
-        if leaves.len() != expected {
-            return Err(Error::replaced(self.indexed.stored.base()));
+    /// Reads in one call all from the first section that `spans` reach to the last, and checks those that they reach.
+    /// `None` if any of those has no checksum, or fails it.
+    fn read_sections(&mut self, log: &Log, table_end: usize, spans: &[Span]) -> Option<()> {
+        let all = self.rows_in(&Span { first: spans.first()?.first, last: spans.last()?.last });
+        let rows = &self.rows[all.clone()];
+        let Some((first, last)) = rows.first().zip(rows.last()) else { return Some(()) };
+        self.skipped_bytes = first.leaves.start as usize;
+        let at = table_end + self.skipped_bytes..table_end + last.leaves.end as usize;
+        log.read_part(self.indexed.stored.base(), at, &mut self.leaves)?;
+        for span in spans {
+            for at in if spans.len() == 1 { all.clone() } else { self.rows_in(span) } {
+                let row = &self.rows[at];
+                if !row.is_read && row.checksum? != checksum(self.packed(row).as_slice()) {
+                    return None;
+                }
+                self.rows[at].is_read = true;
+            }
         }
-        self.set_all_leaves(leaves);
-        Ok(())
+        Some(())
     }
 
-    fn set_all_leaves(&mut self, leaves: Bytes) {
-        self.leaves = leaves;
+    /// Reads all its sections.
+    pub(super) fn read_whole(&mut self, log: &Log) -> Result<()> {
+        self.set_all_leaves(RawPage::read(log, &self.indexed)?.table_and_leaves()?.1)
+    }
+
+    fn set_all_leaves(&mut self, leaves: &[u8]) -> Result<()> {
+        if Some(leaves.len()) != self.rows.last().map(|row| row.leaves.end as usize) {
+            return Err(Error::replaced(self.indexed.stored.base()));
+        }
+        self.leaves = leaves.to_vec();
         self.skipped_bytes = 0;
         for row in &mut self.rows {
             row.is_read = true;
         }
+        Ok(())
     }
 
     /// The indexes of the sections that `span` reaches.
@@ -182,31 +163,6 @@ impl OpenPage {
             !precedes(path.first_key(), &span.first) || path.covers(&span.first)
         };
         end - self.rows[..end].iter().rev().take_while(is_reached).count()..end
-    }
-
-    /// What is to be read next of its base, if anything: all from the first section that `spans` reach to the last.
-    fn part_for(&mut self, spans: &[Span]) -> Option<Location> {
-        let reached = self.rows_in(&Span { first: spans.first()?.first, last: spans.last()?.last });
-        let mut unread = self.rows[reached].iter().filter(|row| !row.is_read);
-        let first = unread.next()?;
-        let last = unread.next_back().unwrap_or(first);
-        self.skipped_bytes = first.leaves.start as usize;
-        let at = self.first_leaf + self.skipped_bytes..self.first_leaf + last.leaves.end as usize;
-        self.indexed.stored.base().part(at)
-    }
-
-    /// Whether each section that `spans` reach has a checksum, and that is right.
-    fn check_sections(&mut self, spans: &[Span]) -> bool {
-        for span in spans {
-            for at in self.rows_in(span) {
-                let row = &self.rows[at];
-                if !row.is_read && row.checksum != Some(checksum(self.packed(row).as_slice())) {
-                    return false;
-                }
-                self.rows[at].is_read = true;
-            }
-        }
-        true
     }
 
     fn packed(&self, row: &Row) -> Value<'_> {
@@ -223,9 +179,4 @@ impl OpenPage {
         assert!(row.is_read, "no leaf is used before it has been checked");
         Run::of(&self.indexed.path, self.packed(row))
     }
-}
-
-/// What is read first of a base.
-fn front(base: Location) -> Location {
-    base.part(0..FRONT_BYTES).filter(|_| base.bytes() > WHOLE_BYTES).unwrap_or(base)
 }

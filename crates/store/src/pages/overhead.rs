@@ -1,8 +1,8 @@
 //! What pages may take beside their leaves, so that no choice of keys takes a store past its size limit.
 //!
 //! Keys that share long prefixes can put fifteen lone leaves beside each nibble of a path. As pages, and
-//! even as small subtrees, those would take several times their size. So a branch with too many tiny pages
-//! is one page instead, and a page with too many small subtrees keeps none of their hashes.
+//! even as sections, those would take several times their size. So a branch with too many tiny pages
+//! is one page instead, and a page with too many sections keeps none of their hashes.
 //! One of over 256 KiB keeps those of *coarse* sections, of up to 128 KiB.
 
 use larkspur_trie::{Path, Subtree};
@@ -46,7 +46,7 @@ pub(crate) fn kept_subtrees(
     let path = section.path;
     let bytes = section.bytes();
     let mut most_bytes = options.coarse_subtree_bytes();
-    // Above 512 KiB there could be too many branches between the small subtrees, which each change hashes.
+    // Above 512 KiB there could be too many branches between the usual sections, which each change hashes.
     if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, subtrees.iter().map(|it| &it.path)) {
         return subtrees;
     }

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use alloy_primitives::Bytes;
 use larkspur_trie::{Leaves, Malformed, NodeRef, Path, ProvenSubtree, Subtree, Tree, precedes};
 
 use super::changes::apply_changes;
@@ -246,12 +245,6 @@ impl RawPage {
         let table = Table::of(self.base())?;
         let leaves = self.base().get(table.bytes..).ok_or(Malformed)?;
         Ok((table, leaves))
-    }
-
-    /// Those leaves.
-    pub(super) fn into_leaves(self) -> Result<Bytes, Malformed> {
-        let start = self.base.end - self.table_and_leaves()?.1.len();
-        Ok(Bytes::from(self.buffer).slice(start..self.base.end))
     }
 
     /// The page as it is now.

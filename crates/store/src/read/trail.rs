@@ -133,7 +133,7 @@ impl<'a> Trail<'a> {
     pub(super) fn open(&mut self, key: &B256) -> Result<Option<Box<OpenPage>>> {
         let mut open = None;
         self.read_with(&Path::new(key, 64), |trail, page| {
-            open = Some(OpenPage::read(&trail.shared.log, page, &[Span::only(*key)])?);
+            open = Some(OpenPage::read_alone(&trail.shared.log, page, &[Span::only(*key)])?);
             Ok(())
         })?;
         Ok(open)

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Span, Tree};
 use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
@@ -44,6 +44,13 @@ enum Origin {
     Replaced,
 }
 
+/// Room for reading one page after another, which so stays in the processor's cache.
+#[derive(Default)]
+pub(super) struct Scratch {
+    spans: Vec<Span>,
+    records: [Vec<u8>; 2],
+}
+
 /// A page that is being changed.
 #[derive(Debug)]
 pub(crate) struct Draft {
@@ -66,36 +73,27 @@ impl Draft {
         Self::new(tree, page, Origin::Nothing)
     }
 
-    /// For those pages of `targets` that have room in their deltas. They are read together.
-    pub(super) fn for_deltas(planner: &Planner<'_>, targets: &[Target<'_>]) -> Result<Vec<Self>> {
-        let mut spans = Vec::with_capacity(2 * targets.len());
-        let mut pages = Vec::with_capacity(targets.len());
-        for target @ &Target { tree, path, cell, .. } in targets {
-            let Cell::Page { node, stored } = cell else { continue };
-            let page = IndexedPage { tree, path, node, stored };
-            if !planner.rewrites.contains(&(tree, path))
-                && takes_delta(planner, &page, target.new_bytes())
-            {
-                let first = spans.len();
-                target.reach(&mut spans);
-                pages.push((page, first..spans.len()));
-            }
-        }
-        let wanted = Vec::from_iter(pages.iter().map(|(page, at)| (page, &spans[at.clone()])));
-        let mut drafts = Vec::with_capacity(wanted.len());
-        for (open, (indexed, spans)) in
-            OpenPage::read_all(planner.log, &wanted, planner.options.maps_files)?
-                .into_iter()
-                .zip(wanted)
+    /// For the page at `target`, of which it has only the leaves that the target reaches if its delta has room.
+    pub(super) fn of_page(
+        planner: &Planner<'_>,
+        target: &Target<'_>,
+        indexed: &IndexedPage,
+        Scratch { spans, records }: &mut Scratch,
+    ) -> Result<Self> {
+        if planner.rewrites.contains(&(target.tree, target.path))
+            || !takes_delta(planner, indexed, target.new_bytes())
         {
-            let (page, delta) = NextDelta::decode(open, spans)?;
-            drafts.push(Self::new(indexed.tree, page, Origin::Delta(delta)));
+            return Self::for_base(planner, indexed);
         }
-        Ok(drafts)
+        spans.clear();
+        target.reach(spans);
+        let open = OpenPage::read(planner.log, indexed, spans, records)?;
+        let (page, delta) = NextDelta::decode(open, spans)?;
+        Ok(Self::new(indexed.tree, page, Origin::Delta(delta)))
     }
 
     /// For a page that is to get a new base.
-    pub(super) fn for_base(planner: &Planner<'_>, indexed: &IndexedPage) -> Result<Self> {
+    fn for_base(planner: &Planner<'_>, indexed: &IndexedPage) -> Result<Self> {
         let page = RawPage::read(planner.log, indexed)?.decode()?;
         let is_forced = planner.rewrites.contains(&(indexed.tree, indexed.path));
         Ok(Self { is_forced, ..Self::new(indexed.tree, page, Origin::Page) })
@@ -106,10 +104,6 @@ impl Draft {
         let page = raw.decode()?;
         let before = page.entries().to_vec();
         Ok(Self { tree, page, origin: Origin::Page, before, is_forced: true })
-    }
-
-    pub(super) fn place(&self) -> (Tree, Path) {
-        (self.tree, self.page.path())
     }
 
     /// The same edits of the whole page, for one whose delta has turned out not to take them.

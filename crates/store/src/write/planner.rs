@@ -8,7 +8,7 @@ use alloy_primitives::map::B256Set;
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 
 use super::changes::Changes;
-use super::draft::{Draft, write_deltas, write_drafts};
+use super::draft::{Draft, Scratch, write_deltas, write_drafts};
 use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::owed::needs_only_debts;
@@ -23,10 +23,10 @@ use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
 /// A page that gets a delta is read only in part, so this many times as much of those fits in a chunk.
-const DECODED_DIVISOR: usize = 4;
+const DECODED_DIVISOR: usize = 3;
 
-/// A chunk has at most this many pages of a block. However small a page is, its draft takes about 4 KiB.
-const MAX_CHANGED_PAGES: usize = 96;
+/// A chunk has at most this many pages of a block. However small a page is, its draft takes up to 8 KiB.
+const MAX_CHANGED_PAGES: usize = 48;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -109,7 +109,7 @@ impl<'a> Planner<'a> {
         // Other threads go on to their next chunks after one has failed.
         self.check_size()?;
         let mut drafts = Vec::with_capacity(targets.len());
-        let mut opened = Draft::for_deltas(self, targets)?.into_iter().peekable();
+        let mut scratch = Scratch::default();
         for target @ &Target { tree, path, cell, edits, .. } in targets {
             let mut draft = match cell {
                 Cell::Empty if target.inline.is_empty() => {
@@ -117,11 +117,8 @@ impl<'a> Planner<'a> {
                 }
                 Cell::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
                 Cell::Page { node, stored } => {
-                    match opened.next_if(|draft| draft.place() == (tree, path)) {
-                        Some(draft) => draft.edit(edits),
-                        None => Draft::for_base(self, &IndexedPage { tree, path, node, stored })?
-                            .edit(edits),
-                    }
+                    let page = IndexedPage { tree, path, node, stored };
+                    Draft::of_page(self, target, &page, &mut scratch)?.edit(edits)
                 }
                 Cell::Branch { .. } if self.rewrites.contains(&(tree, path)) => {
                     self.merged(target, out)?.uncut()

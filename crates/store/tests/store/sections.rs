@@ -1,12 +1,11 @@
 //! Reading a page in parts: what that copies, and what becomes of damage in a part. The pages have their real size.
 
-use std::fs;
 use std::path::PathBuf;
 
 use alloy_primitives::{B256, U256};
 use larkspur_chain::Block;
 use larkspur_simfs::{Holds, Record, SectorHarm, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Error, Store};
 use larkspur_trie::Tree;
 
 use crate::crashes::is_log;
@@ -94,28 +93,5 @@ fn parity_mends_a_sector_that_only_a_read_of_one_section_meets() {
                 assert!((0..SLOTS).all(|at| slot(&store, at) == Ok(seven())));
             });
         }
-    }
-}
-
-#[test]
-fn a_file_that_is_cut_short_under_a_map_is_damage_and_no_signal() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut store = Store::open(dir.path(), Options { maps_files: true, ..options() }).unwrap();
-    let mut plain = SimFs::default().open_store(options()).unwrap();
-    for store in [&mut store, &mut plain] {
-        commit(store, [change(key(0), (0..10 * SLOTS).map(key), &[7; 32])]);
-        commit(store, [change(key(0), (0..20).map(key), &[8])]);
-    }
-    let root = plain.prepare(&block(10..40)).unwrap().root();
-    assert_eq!(store.prepare(&block(10..40)).unwrap().root(), root);
-    let first = dir.path().join("00000001.log");
-    #[cfg(target_os = "linux")]
-    assert!(fs::read_to_string("/proc/self/maps").unwrap().contains(first.to_str().unwrap()));
-
-    let file = fs::File::options().write(true).open(first).unwrap();
-    for bytes in [200_000, 20_000, 4_096, 0] {
-        file.set_len(bytes).unwrap();
-        let planned = store.prepare(&block(10..40)).map(|it| it.root());
-        assert!(matches!(planned, Err(Error::Damaged(_))), "{planned:?}");
     }
 }

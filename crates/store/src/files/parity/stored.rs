@@ -226,10 +226,6 @@ impl File for Protected {
         self.file.rewrite(bytes, offset)
     }
 
-    fn mapped(&self, bytes: Range<u64>) -> Option<crate::files::Mapped<'_>> {
-        self.file.mapped(bytes)
-    }
-
     fn is_cached(&self, offset: u64) -> bool {
         self.file.is_cached(offset)
     }
