@@ -64,6 +64,6 @@ Blocks of 20,000 uniform changes through maps, with compaction, by `perf` on a l
 | compaction and snapshots | 14 |
 | appending, parity, the index and the undo log | 10 |
 
-Hashing, compaction and appending are already 0.38 of what 0.3.0 took beside it. So 0.45 cannot be had from the page code and the reading alone.
+Hashing, compaction and appending are already over a third of what 0.3.0 took beside it. So 0.45 cannot be had from the page code and the reading alone.
 The prototype's other gains came from a loop for flat pages and single keys with no lists at all, which would be a second path here. It also read deltas from its map, and had a simpler index and compaction.
 On four cores the one writer's appending, compaction and index set the pace, and none of those has changed.
