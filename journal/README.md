@@ -92,6 +92,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)
 - [No record, no signature](no-record-no-signature.md)
+- [Proposals](proposals.md)
 - [A root source is many machines](many-backends.md) (replaced)
 - [Following heads by three rules](following-heads.md)
 - [Proving a root source's answers](proved-answers.md)
@@ -119,6 +120,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 - [The store of format 13: the design](the-store-of-format-13.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
+- [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)

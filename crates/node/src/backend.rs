@@ -10,6 +10,7 @@ use larkspur_net::NetworkHandle;
 use larkspur_store::{Reader, View};
 use tokio::sync::watch;
 
+use crate::proposals::Proposals;
 use crate::{Forks, HeadLog, OperatorsWord, Reason, Status, Voting, WordRefused};
 
 /// How the answer to a block ends if it names the block to submit next.
@@ -158,6 +159,11 @@ pub trait Backend: Send + Sync {
     /// Takes the headers of blocks that are about to be submitted, so that a node which is behind can link those to
     /// the highest header that it knows. It ignores any that it cannot trust.
     fn submit_headers(&self, _headers: Vec<SignedHeader>) {}
+
+    /// Its proposals, if it takes validators' blocks.
+    fn proposals(&self) -> Option<Arc<Proposals>> {
+        None
+    }
 
     /// Its network, for a caller who has the [token](crate::admin_token).
     fn net_for_operator(&self, _token: B256) -> Option<&NetworkHandle> {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use alloy_primitives::B256;
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer};
@@ -73,6 +74,7 @@ pub(crate) fn present<'de, D: Deserializer<'de>>(
 pub struct RpcClient {
     agent: Arc<Mutex<Agent>>,
     url: Uri,
+    token: Option<B256>,
     clock_lead: Arc<Mutex<Duration>>,
     /// Until when the endpoint wants no more calls.
     paused_until: Arc<Mutex<Option<Instant>>>,
@@ -104,9 +106,15 @@ impl RpcClient {
         Self {
             agent: Arc::new(Mutex::new(config.build().into())),
             url,
+            token: None,
             clock_lead: Arc::default(),
             paused_until: Arc::default(),
         }
+    }
+
+    /// The same, but it sends a Larkspur node's [token](crate::admin_token) with each call.
+    pub fn with_token(self, token: B256) -> Self {
+        Self { token: Some(token), ..self }
     }
 
     pub(crate) fn host(&self) -> &str {
@@ -160,7 +168,11 @@ impl RpcClient {
         }
         let sent = SystemTime::now();
         let agent = self.agent.lock().clone();
-        let response = agent.post(&self.url).send_json(call);
+        let mut request = agent.post(&self.url);
+        if let Some(token) = self.token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let response = request.send_json(call);
         if matches!(response, Err(ureq::Error::Timeout(_))) {
             // After a failover all kept connections are silent, and each would cost a timeout.
             *self.agent.lock() = agent.config().clone().into();
