@@ -25,7 +25,7 @@ pub(crate) use self::delta::{DeltaHasher, NextDelta};
 pub(crate) use self::entry::{Entry, pack_slots};
 pub(crate) use self::hashes::{Section, hash_leaves, page_hashes, small_subtrees};
 pub(crate) use self::holes::Holes;
-pub(crate) use self::open::OpenPage;
+pub(crate) use self::open::{OpenPage, ReadBuffers};
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
 pub(crate) use self::packed::{Contract, PackedPage, PackedPages};
 pub(crate) use self::page::{Edit, Page};

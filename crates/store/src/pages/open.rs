@@ -5,21 +5,29 @@
 
 use std::ops::Range;
 
-use larkspur_trie::{Span, Value, precedes};
+use larkspur_trie::{Malformed, Span, Value, precedes};
 
 use super::holes::Holes;
 use super::record::{RawPage, read_delta_body};
 use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, Row, Table, Tag, checksum};
+use crate::Result;
 use crate::files::{Log, RecordKind};
-use crate::{Error, Result};
 
 /// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
 const WHOLE_BYTES: u64 = 6 << 10;
 
 /// This much of a larger one is read first. It holds a table of sixteen sections, with the heading and some holes.
 const FRONT_BYTES: usize = 768;
+
+/// Room for reading one page after another, which so stays in the processor's cache.
+#[derive(Default)]
+pub(crate) struct ReadBuffers {
+    front: Vec<u8>,
+    delta: Vec<u8>,
+    whole: RawPage,
+}
 
 /// A page of which some sections have been read.
 #[derive(Debug)]
@@ -43,30 +51,33 @@ impl OpenPage {
         if page.stored.base().bytes() > WHOLE_BYTES {
             log.prefetch([page.stored.base()].into_iter());
         }
-        Self::read(log, page, spans, &mut Default::default())
+        Self::read(log, page, spans, &mut ReadBuffers::default())
     }
 
-    /// The same for one that has been. `scratch` is room for its table and its delta.
+    /// The same for one that has been.
     pub(crate) fn read(
         log: &Log,
         indexed: &IndexedPage,
         spans: &[Span],
-        scratch: &mut [Vec<u8>; 2],
+        buffers: &mut ReadBuffers,
     ) -> Result<Box<Self>> {
         if indexed.stored.base().bytes() > WHOLE_BYTES
             && let Some((mut page, table_end)) =
-                Self::read_table(log, indexed, FRONT_BYTES, scratch)?
+                Self::read_table(log, indexed, FRONT_BYTES, buffers)?
         {
             if page.read_sections(log, table_end, spans).is_none() {
                 page.read_whole(log)?;
             }
             return Ok(page);
         }
-        let raw = RawPage::read(log, indexed)?;
+        let raw = &mut buffers.whole;
+        raw.read_another(log, indexed)?;
         let (table, leaves) = raw.table_and_leaves()?;
         let delta = raw.parsed_delta()?;
         let mut page = Self::new(indexed, table.rows(leaves.len(), &delta)?, &delta);
-        page.set_all_leaves(leaves)?;
+        // The next delta has to hash every section that an unhashed one changes.
+        let rows = if page.is_hashed { page.rows_around(spans) } else { 0..page.rows.len() };
+        page.keep_sections(rows, leaves)?;
         Ok(page)
     }
 
@@ -76,10 +87,10 @@ impl OpenPage {
         log: &Log,
         indexed: &IndexedPage,
         front_bytes: usize,
-        scratch: &mut [Vec<u8>; 2],
+        buffers: &mut ReadBuffers,
     ) -> Result<Option<(Box<Self>, usize)>> {
         let base = indexed.stored.base();
-        let [front, delta] = scratch;
+        let ReadBuffers { front, delta, .. } = buffers;
         let Some(mut body) = log.read_front((base, RecordKind::Page), front_bytes, front) else {
             return Ok(None);
         };
@@ -88,7 +99,7 @@ impl OpenPage {
         };
         let table_end = front_bytes - body.len() + table.bytes;
         if table_end > front_bytes {
-            return Self::read_table(log, indexed, table_end, scratch);
+            return Self::read_table(log, indexed, table_end, buffers);
         }
         if !table.is_intact(body) {
             return Ok(None);
@@ -120,11 +131,13 @@ impl OpenPage {
     /// Reads in one call all from the first section that `spans` reach to the last, and checks those that they reach.
     /// `None` if any of those has no checksum, or fails it.
     fn read_sections(&mut self, log: &Log, table_end: usize, spans: &[Span]) -> Option<()> {
-        let all = self.rows_in(&Span { first: spans.first()?.first, last: spans.last()?.last });
-        let rows = &self.rows[all.clone()];
-        let Some((first, last)) = rows.first().zip(rows.last()) else { return Some(()) };
-        self.skipped_bytes = first.leaves.start as usize;
-        let at = table_end + self.skipped_bytes..table_end + last.leaves.end as usize;
+        let all = self.rows_around(spans);
+        let at = self.leaves_of(all.clone());
+        if at.is_empty() {
+            return Some(());
+        }
+        self.skipped_bytes = at.start;
+        let at = table_end + at.start..table_end + at.end;
         log.read_part(self.indexed.stored.base(), at, &mut self.leaves)?;
         for span in spans {
             for at in if spans.len() == 1 { all.clone() } else { self.rows_in(span) } {
@@ -140,19 +153,33 @@ impl OpenPage {
 
     /// Reads all its sections.
     pub(super) fn read_whole(&mut self, log: &Log) -> Result<()> {
-        self.set_all_leaves(RawPage::read(log, &self.indexed)?.table_and_leaves()?.1)
+        let raw = RawPage::read(log, &self.indexed)?;
+        self.keep_sections(0..self.rows.len(), raw.table_and_leaves()?.1)
     }
 
-    fn set_all_leaves(&mut self, leaves: &[u8]) -> Result<()> {
-        if Some(leaves.len()) != self.rows.last().map(|row| row.leaves.end as usize) {
-            return Err(Error::replaced(self.indexed.stored.base()));
-        }
-        self.leaves = leaves.to_vec();
-        self.skipped_bytes = 0;
-        for row in &mut self.rows {
+    /// Copies the sections at these indexes from `all` the leaves of its base, which have been checked.
+    fn keep_sections(&mut self, rows: Range<usize>, all: &[u8]) -> Result<()> {
+        let at = self.leaves_of(rows.clone());
+        self.skipped_bytes = at.start;
+        self.leaves = all.get(at).ok_or(Malformed)?.to_vec();
+        for row in &mut self.rows[rows] {
             row.is_read = true;
         }
         Ok(())
+    }
+
+    /// Where among the leaves of its base those of the sections at these indexes are.
+    fn leaves_of(&self, rows: Range<usize>) -> Range<usize> {
+        match &self.rows[rows] {
+            [] => 0..0,
+            rows => rows[0].leaves.start as usize..rows[rows.len() - 1].leaves.end as usize,
+        }
+    }
+
+    /// The indexes of all sections from the first that the ascending `spans` reach to the last.
+    fn rows_around(&self, spans: &[Span]) -> Range<usize> {
+        let Some((first, last)) = spans.first().zip(spans.last()) else { return 0..0 };
+        self.rows_in(&Span { first: first.first, last: last.last })
     }
 
     /// The indexes of the sections that `span` reaches.

@@ -16,8 +16,8 @@ use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    DeltaHasher, Edit, Entry, Heading, NextDelta, OpenPage, Page, RawPage, Section, Stored, Weight,
-    encode_changes, kept_subtrees, page_hashes, put_base,
+    DeltaHasher, Edit, Entry, Heading, NextDelta, OpenPage, Page, RawPage, ReadBuffers, Section,
+    Stored, Weight, encode_changes, kept_subtrees, page_hashes, put_base,
 };
 use crate::{Options, Result};
 
@@ -44,11 +44,11 @@ enum Origin {
     Replaced,
 }
 
-/// Room for reading one page after another, which so stays in the processor's cache.
+/// Room for reading one page after another.
 #[derive(Default)]
 pub(super) struct Scratch {
     spans: Vec<Span>,
-    records: [Vec<u8>; 2],
+    records: ReadBuffers,
 }
 
 /// A page that is being changed.

@@ -49,5 +49,8 @@ fn sections(command: &mut Command) -> String {
 #[test]
 fn the_command_reference_is_what_the_program_says() {
     let written = include_str!("../../../../../docs/reference/commands.md");
-    assert!(markdown() == written, "docs/reference/commands.md is out of date: run `make reference`");
+    assert!(
+        markdown() == written,
+        "docs/reference/commands.md is out of date: run `make reference`"
+    );
 }
