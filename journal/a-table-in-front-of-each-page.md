@@ -17,6 +17,7 @@ A prototype with a table in front of each page, mapped files and one flat loop t
 - **A page's leaves are one packed run,** so a server passes over no headings inside a page.
 - **A section has up to 64 leaves,** and not 32. Hashing 50 leaves takes about 75 permutations. Hashing 3, and the 17 branches that such a page then has, takes about as many.
   So the smaller sections bought nothing, and took a quarter of a full page of short values. Two heals that passed the size limit now fit it.
+- **A page of up to 4 KiB has no table,** where the limit was 2.4 KiB. A row takes 40 bytes and not 37, which filled the disk in a heal of trees of 55 slots. This came after the measurements below.
 - **The delta records how much its page has shrunk.** Before, only the decoded subtrees were counted against the sixteenth that a page may lose.
 - **An old delta keeps its changes and loses its hashes.** It could split sections, so its list cannot be taken over. The next write to that page hashes the changed sections, once.
 

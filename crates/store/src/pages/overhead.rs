@@ -14,6 +14,9 @@ use crate::Options;
 /// What any page takes: its heading, and its part of the snapshot and the reserve.
 const PAGE_BYTES: usize = 300;
 
+/// A page of up to this size is hashed whole, as inline storage of that size is. Its table would take a sixth of it or more.
+const UNDIVIDED_BYTES: usize = 4 << 10;
+
 /// Hashed keys give no page a longer path than this. Below it a path can have hundreds of tiny pages
 /// beside it, so less is allowed for all else.
 const HASHED_DEPTH: usize = 8;
@@ -26,7 +29,7 @@ pub(crate) fn keeps_hashes<'a>(
     subtrees: impl Iterator<Item = &'a Path>,
 ) -> bool {
     let eighths = if path.depth() > HASHED_DEPTH { 1 } else { 3 };
-    overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
+    leaf_bytes > UNDIVIDED_BYTES && overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
 }
 
 fn overhead_bytes<'a>(path: &Path, subtrees: impl Iterator<Item = &'a Path>) -> usize {
