@@ -106,7 +106,8 @@ fn is_delta(record: &Record) -> bool {
 
 #[test]
 fn a_delta_in_memory_hides_no_damage_from_a_scrub_or_a_check() {
-    let checks: [fn(&Store) -> Result<(), Error>; 4] = [
+    type Check = fn(&Store) -> Result<(), Error>;
+    let checks: [Check; 4] = [
         |store| store.reader().scrub(|| true).map(drop),
         |store| store.reader().check_files(|| true).map(drop),
         |store| store.check_hashes(|| true).map(drop),
