@@ -37,6 +37,11 @@ Three runs of each version by turns, on 32 virtual cores that ran all rows at on
 
 An imported state takes 1.004 times its size in 0.3.0, with parity. Its pages alone take 0.993. A change copies 3.3 kB, and not 18.
 
+The table is of a build that still read all tables of a chunk before its sections. The code that was kept took 0.75 to 0.83 of 0.3.0's time in four short runs on a loaded machine, before compaction.
+**On a folder of 0.3.0 it took 1.14 and 1.22 times as long as 0.3.0.** A page pays for a wasted read and for its conversion at each change, until it is written again.
+
+The three patches were smaller than what replaced them: the product has about 300 lines more.
+
 ## What failed
 
 | | |
