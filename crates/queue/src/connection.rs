@@ -57,8 +57,6 @@ pub(crate) struct Connection {
     pub seen_capacity: Option<f64>,
     /// Whether it has lately sent far more than those that queue, and met no queue itself.
     pub outruns_modem: bool,
-    /// Whether its subnet has lately had far more than the others.
-    pub takes_most: bool,
 }
 
 impl Connection {
@@ -85,7 +83,6 @@ impl Connection {
             average: Average::default(),
             seen_capacity: None,
             outruns_modem: false,
-            takes_most: false,
         }
     }
 
@@ -97,13 +94,6 @@ impl Connection {
     pub(crate) fn is_bound_by(&self, capacity: Option<f64>) -> bool {
         let has_seen = |(seen, now)| seen <= EXEMPT_FACTOR * now;
         !self.is_near() && self.seen_capacity.zip(capacity).is_some_and(has_seen)
-    }
-
-    /// Moves a stranger's state to the last rank while it takes most, and back.
-    pub(crate) fn review_rank(&mut self) {
-        if self.lane.class == Class::State && self.lane.rank != Rank::Giver {
-            self.lane.rank = if self.takes_most { Rank::Glutton } else { Rank::Other };
-        }
     }
 
     /// How much more of a block its window has room for.

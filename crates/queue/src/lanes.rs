@@ -14,14 +14,13 @@ use crate::fair::FairQueue;
 pub(crate) const CLASS_WEIGHTS: [f64; 3] = [12.0, 3.0, 1.0];
 
 /// By [`Rank`]. Anyone can dial us, so all who have done no more than that share at most an eighth.
-const RANK_WEIGHTS: [f64; RANKS] = [4.0, 3.0, 1.0, 0.125];
-const RANKS: usize = 4;
+const RANK_WEIGHTS: [f64; 3] = [4.0, 3.0, 1.0];
 
 /// After this many early turns in a row, a lane gives one in order. So no gang of favourites stops the others.
 const MAX_EARLY_TURNS: u8 = 7;
 
 /// What a peer has done for us.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Rank {
     /// It has lately sent us data that verified.
     Giver,
@@ -29,9 +28,6 @@ pub(crate) enum Rank {
     /// That counts for nothing with state, since joiners dial us.
     Dialled,
     Other,
-    /// It has given nothing, and its subnet has lately had over twice the mean of the state that was sent. Turns are
-    /// fair only among those that wait at one moment, so one that always waits would take half from a crowd.
-    Glutton,
 }
 
 /// Where a connection waits.
@@ -44,22 +40,22 @@ pub(crate) struct Lane {
 /// The connections that have something to send.
 #[derive(Debug)]
 pub(crate) struct Lanes {
-    classes: Shares<3>,
+    classes: Shares,
     /// By class.
-    ranks: [Shares<RANKS>; 3],
+    ranks: [Shares; 3],
     /// By class and rank.
-    queues: [[FairQueue<()>; RANKS]; 3],
+    queues: [[FairQueue<()>; 3]; 3],
     /// By rank, how many early turns blocks have had in a row.
-    early_turns: [u8; RANKS],
+    early_turns: [u8; 3],
 }
 
 impl Lanes {
     pub(crate) fn new() -> Self {
         Self {
-            classes: Shares::NEW,
-            ranks: [Shares::NEW; 3],
-            queues: [(); 3].map(|()| [(); RANKS].map(|()| FairQueue::unbounded())),
-            early_turns: [0; RANKS],
+            classes: Shares::default(),
+            ranks: Default::default(),
+            queues: [(); 3].map(|()| [(); 3].map(|()| FairQueue::unbounded())),
+            early_turns: [0; 3],
         }
     }
 
@@ -135,7 +131,7 @@ impl Lanes {
 
 /// The weight of `rank`, given how many `subnets` each has. It is cut if a higher rank has more of them, so that
 /// each of those still goes before each of its own.
-fn rank_weight(rank: usize, subnets: [usize; RANKS]) -> f64 {
+fn rank_weight(rank: usize, subnets: [usize; 3]) -> f64 {
     let own = subnets[rank].max(1);
     let most = subnets[..rank].iter().fold(own, |most, count| most.max(*count));
     RANK_WEIGHTS[rank] * own as f64 / most as f64
@@ -143,7 +139,7 @@ fn rank_weight(rank: usize, subnets: [usize; RANKS]) -> f64 {
 
 /// The share of the link that the lanes would give each of these `connections`, if all wanted more.
 pub(crate) fn shares(connections: &[(Lane, Host)]) -> Vec<f64> {
-    let mut counts: [[BTreeMap<Subnet, BTreeMap<Host, usize>>; RANKS]; 3] = Default::default();
+    let mut counts: [[BTreeMap<Subnet, BTreeMap<Host, usize>>; 3]; 3] = Default::default();
     let mut class_weights = [0.0; 3];
     for (lane, host) in connections {
         let subnets = &mut counts[lane.class as usize][lane.rank as usize];
@@ -154,7 +150,7 @@ pub(crate) fn shares(connections: &[(Lane, Host)]) -> Vec<f64> {
         let class = lane.class as usize;
         let rank = lane.rank as usize;
         let subnets = counts[class].each_ref().map(BTreeMap::len);
-        let ranks = (0..RANKS).filter(|rank| subnets[*rank] > 0);
+        let ranks = (0..3).filter(|rank| subnets[*rank] > 0);
         let all_ranks: f64 = ranks.map(|rank| rank_weight(rank, subnets)).sum();
         let hosts = &counts[class][rank][&host.subnet()];
         let of_class = class_weights[class] / class_weights.iter().sum::<f64>();
@@ -164,18 +160,16 @@ pub(crate) fn shares(connections: &[(Lane, Host)]) -> Vec<f64> {
     connections.iter().map(share).collect()
 }
 
-/// Start-time fair queueing among a few parties. Each is charged its bytes divided by its weight.
-#[derive(Debug)]
-struct Shares<const PARTIES: usize> {
+/// Start-time fair queueing among three parties. Each is charged its bytes divided by its weight.
+#[derive(Debug, Default)]
+struct Shares {
     /// What each has been charged beyond the party served last, when its turn came. None counts as less than zero.
-    charged: [f64; PARTIES],
+    charged: [f64; 3],
 }
 
-impl<const PARTIES: usize> Shares<PARTIES> {
-    const NEW: Self = Self { charged: [0.0; PARTIES] };
-
-    fn order(&self) -> [usize; PARTIES] {
-        let mut order = std::array::from_fn(|party| party);
+impl Shares {
+    fn order(&self) -> [usize; 3] {
+        let mut order = [0usize, 1, 2];
         order.sort_by(|a, b| self.charged[*a].max(0.0).total_cmp(&self.charged[*b].max(0.0)));
         order
     }

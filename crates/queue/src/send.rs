@@ -226,7 +226,6 @@ impl SendQueue {
         if class != Class::Control {
             connection.answer_lane = connection.lane;
         }
-        connection.review_rank();
         if class == Class::State {
             self.underway.on_writing(peer, now);
         }
@@ -450,9 +449,6 @@ impl SendQueue {
             self.moved_at = now;
         }
         let left_bytes = connection.wanted_bytes - bytes;
-        if left_bytes > 0 {
-            connection.review_rank();
-        }
         let lane = connection.lane;
         let host = connection.host;
         self.end_waiting(peer);

@@ -1,9 +1,6 @@
 //! What the sending queue learns from each round of deliveries, and the limits that it then sets.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
-
-use larkspur_wire::Subnet;
 
 use super::{MAX_RESERVED_TIME, SendQueue};
 use crate::connection::Connection;
@@ -12,9 +9,6 @@ use crate::rate::{Demand, MIN_ROUND, Round};
 
 /// A connection without a queue is on our side of the modem if it delivers this many times as much as all that queue.
 const OUTRUN_FACTOR: u64 = 2;
-
-/// See [`Rank::Glutton`](crate::lanes::Rank::Glutton).
-const GLUTTON_FACTOR: f64 = 2.0;
 
 impl SendQueue {
     pub(super) fn apply_limits(&mut self) {
@@ -47,19 +41,7 @@ impl SendQueue {
         });
         self.throttler.review(usages, time);
         self.underway.review(delivered_bytes, time, now);
-        self.note_who_takes_most(now);
         true
-    }
-
-    fn note_who_takes_most(&mut self, now: Duration) {
-        let mut rates = BTreeMap::<Subnet, f64>::new();
-        for connection in self.connections.values().filter(|it| it.is_active(now)) {
-            *rates.entry(connection.host.subnet()).or_default() += connection.average.rate;
-        }
-        let most = GLUTTON_FACTOR * rates.values().sum::<f64>() / rates.len().max(1) as f64;
-        for connection in self.connections.values_mut() {
-            connection.takes_most = rates.get(&connection.host.subnet()).is_some_and(|it| *it > most);
-        }
     }
 
     pub(super) fn try_to_end_round(&mut self, now: Duration) -> bool {
