@@ -14,6 +14,7 @@ use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
 use super::pace::Pace;
 use crate::crowd::Stock;
+use crate::ewma::Ewma;
 use crate::task::Capacity;
 
 /// A snap/1 peer is not useless for refusing fresh roots up to this many after the last that it served.
@@ -58,14 +59,18 @@ pub(crate) struct Peer {
     delivered_at: Option<Duration>,
     /// When it last sent ranges or code.
     piece_at: Option<Duration>,
+    /// The seconds that it takes for a whole piece, as a far fellow.
+    piece_seconds: Ewma,
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
+    /// Whether the operator has named it.
+    is_named: bool,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
     is_suspended: bool,
-    /// Whether it is asked for no state, so that its uplink is left to blocks.
+    /// Whether it is asked for no state, so that its uplink is left to blocks, or the link to it is spared.
     is_spared: bool,
     is_late_with_blocks: bool,
     /// Whether it sent the last block that it was asked for within the patience that blocks get.
@@ -103,8 +108,10 @@ impl Peer {
             delivered_bytes: 0,
             delivered_at: None,
             piece_at: None,
+            piece_seconds: Ewma::default(),
             chunks_time: None,
             handshake_time: Duration::MAX,
+            is_named: false,
             allowance,
             is_suspended: false,
             is_spared: false,
@@ -354,13 +361,26 @@ impl Peer {
         self.least_reply_time().is_some()
     }
 
-    /// The least time that it has taken for that.
+    /// Whether it has lately sent ranges or code, and has not failed or been late since.
+    pub(crate) fn is_serving_well(&self, now: Duration) -> bool {
+        self.conduct.is_good() && self.has_lately_sent_a_piece(now)
+    }
+
+    /// The least time that it has taken for an answer that verified.
     pub(super) fn least_reply_time(&self) -> Option<Duration> {
         self.pace.round_trip().into_iter().chain(self.chunks_time).min()
     }
 
     pub(crate) fn set_handshake_time(&mut self, time: Duration) {
         self.handshake_time = time;
+    }
+
+    pub(crate) fn set_named(&mut self) {
+        self.is_named = true;
+    }
+
+    pub(super) fn is_named(&self) -> bool {
+        self.is_named
     }
 
     /// The shortest round trip that it has proven, by a reply or in its handshake.
@@ -426,7 +446,7 @@ impl Peer {
             sends_diffs: false,
             heals_by_ranges: self.speaks_snap_2,
             takes_prefetches: false,
-            stock: self.stock.clone().filter(|_| !self.is_suspended),
+            stock: self.stock.clone().filter(|_| !self.is_suspended && !self.is_spared),
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),
             source: self.source(),

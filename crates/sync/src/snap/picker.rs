@@ -22,8 +22,8 @@ const SAMPLE: usize = 96;
 /// What a choice is among.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The debts of the accounts that we brought from afar, if no fellow has begun them. All joiners learn of a
-    /// debt at about the same time, and would all ask the servers for it.
+    /// The trees of the accounts that we brought from afar, if no fellow has begun them, and the cells that we have begun.
+    /// All joiners learn of a tree at about the same time, and would all ask the servers for it.
     OwnDebts,
     /// What no fellow has or is fetching.
     NewToCrowd,
@@ -44,6 +44,8 @@ pub(super) struct Picker<'a> {
     pub need: Need,
     /// The cells of the accounts that we brought from afar.
     pub brought: Cells,
+    /// The pieces that we last brought, of those that were no more than a cell.
+    pub begun: &'a [Piece],
     pub rng: &'a mut ChaCha8Rng,
 }
 
@@ -57,7 +59,12 @@ impl Picker<'_> {
             _ if offered.is_empty() => offered,
             Need::OwnDebts => {
                 let is_own = item.owner.is_some_and(|owner| self.brought.contains(owner));
-                if is_own && self.crowd.covered(item).is_empty() { offered } else { Cells::NONE }
+                let begun = self.begun.iter().filter(|piece| piece.item == item);
+                let begun = begun.fold(Cells::NONE, |all, piece| all | piece.cells);
+                match self.crowd.covered(item) {
+                    covered if is_own && covered.is_empty() => offered,
+                    covered => offered & begun & !covered,
+                }
             }
             Need::NewToCrowd => offered & !self.crowd.covered(item),
             Need::Lacked => offered & !self.crowd.held(item),
@@ -84,9 +91,14 @@ impl Picker<'_> {
         sample_from(work, pivot, B256::from(self.rng.random::<[u8; 32]>()), count)
     }
 
+    /// Whether joiners should not choose the same.
+    pub(super) fn must_differ(&self) -> bool {
+        matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked)
+    }
+
     /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
     pub(super) fn order(&mut self, accounts: &mut [B256], bytes: impl Fn(&B256) -> f64) {
-        if matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked) {
+        if self.must_differ() {
             let mut time = |bytes: f64| -libm::log(self.rng.random()) / bytes.max(1.0);
             accounts.sort_by_cached_key(|account| time(bytes(account)).to_bits());
         }
