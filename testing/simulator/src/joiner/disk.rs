@@ -55,11 +55,7 @@ pub(super) fn is_within_bound(
             "its header log has {header_bytes} bytes at block {head}"
         )));
     }
-    let size = |is_parity| -> usize {
-        files.iter().filter(|it| SimFs::is_parity(it) == is_parity).map(|it| disk.size(it)).sum()
-    };
-    // Files of a few dozen sectors have several times the parity of real ones, so it counts at the real rate.
-    let bytes = size(false) + size(true).min(size(false) / 60);
+    let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
     let limit = states * (setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
     if bytes > limit + limit * setup.excess_percent / 100 {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
@@ -79,9 +75,12 @@ pub(super) struct Overdraft {
 }
 
 impl Overdraft {
-    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact.
-    pub(super) fn observe(&mut self, store: &Store, rests: bool) {
-        let kept_root = store.reader().disk_use().and_then(|it| it.kept_root.or(it.lost_root));
+    /// Follows each job of the writer, which `rests` if it had nothing to write and nothing to compact. Only a disk that
+    /// `was_harmed` can have lost a root.
+    pub(super) fn observe(&mut self, store: &Store, rests: bool, was_harmed: bool) {
+        let disk_use = store.reader().disk_use();
+        let kept_root =
+            disk_use.and_then(|it| it.kept_root.or(it.lost_root.filter(|_| was_harmed)));
         if kept_root.is_some() || rests {
             self.kept_root = kept_root;
         }
