@@ -22,8 +22,8 @@ const SAMPLE: usize = 96;
 /// What a choice is among.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The trees of the accounts that we brought from afar, if no fellow has begun them, and the cells that we have begun.
-    /// All joiners learn of a tree at about the same time, and would all ask the servers for it.
+    /// The trees of the accounts that we brought from afar, if no fellow has begun them. All joiners learn of a
+    /// tree at about the same time, and would all ask the servers for it.
     OwnDebts,
     /// What no fellow has or is fetching.
     NewToCrowd,
@@ -44,8 +44,6 @@ pub(super) struct Picker<'a> {
     pub need: Need,
     /// The cells of the accounts that we brought from afar.
     pub brought: Cells,
-    /// The pieces that we last brought, of those that were no more than a cell.
-    pub begun: &'a [Piece],
     pub rng: &'a mut ChaCha8Rng,
 }
 
@@ -59,12 +57,7 @@ impl Picker<'_> {
             _ if offered.is_empty() => offered,
             Need::OwnDebts => {
                 let is_own = item.owner.is_some_and(|owner| self.brought.contains(owner));
-                let begun = self.begun.iter().filter(|piece| piece.item == item);
-                let begun = begun.fold(Cells::NONE, |all, piece| all | piece.cells);
-                match self.crowd.covered(item) {
-                    covered if is_own && covered.is_empty() => offered,
-                    covered => offered & begun & !covered,
-                }
+                if is_own && self.crowd.covered(item).is_empty() { offered } else { Cells::NONE }
             }
             Need::NewToCrowd => offered & !self.crowd.covered(item),
             Need::Lacked => offered & !self.crowd.held(item),
@@ -96,7 +89,7 @@ impl Picker<'_> {
         matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked)
     }
 
-    /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
+    /// In that case, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
     pub(super) fn order(&mut self, accounts: &mut [B256], bytes: impl Fn(&B256) -> f64) {
         if self.must_differ() {
             let mut time = |bytes: f64| -libm::log(self.rng.random()) / bytes.max(1.0);

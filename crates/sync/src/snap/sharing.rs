@@ -42,9 +42,6 @@ const MAX_ACCOUNT_BYTES: f64 = 256e6;
 /// otherwise be all that is left to ask for, one round trip after another.
 const ACCOUNTS_FACTOR: f64 = 3.0;
 
-/// A cell of a large tree takes several pieces, and can be offered only whole. The last so many that were begun go first.
-const BEGUN_CELLS: usize = 8;
-
 /// A pass may need nodes from a fellow whose own pass needs ours. So after this many offers, about a second,
 /// what has been compared is offered without waiting for the rest.
 const PATIENT_OFFERS: u32 = 4;
@@ -100,8 +97,6 @@ pub(super) struct Sharing {
     fetching: Vec<(Part, Cells)>,
     /// All cells of accounts that have come so, or are on their way.
     brought: Cells,
-    /// The last of those pieces that were no more than a cell.
-    begun: Vec<Piece>,
 }
 
 impl Sharing {
@@ -132,7 +127,6 @@ impl Sharing {
             unwritten: Vec::new(),
             fetching: Vec::new(),
             brought: Cells::NONE,
-            begun: Vec::new(),
         }
     }
 
@@ -209,11 +203,7 @@ impl Sharing {
     }
 
     fn on_fetching(&mut self, pieces: &[Piece]) {
-        for piece @ Piece { item, cells } in pieces {
-            if cells.len() == 1 {
-                self.begun.insert(0, *piece);
-                self.begun.truncate(BEGUN_CELLS);
-            }
+        for Piece { item, cells } in pieces {
             if item.part == Part::ACCOUNTS {
                 self.brought = self.brought | *cells;
             }
@@ -345,8 +335,8 @@ impl SnapSync {
     ) -> Option<Assignment> {
         let takes_nodes =
             peer.source != Source::Server || self.sharing.is_turn_for_nodes(pivot, crowd);
-        let Sharing { rng, nodes, earlier, brought, begun, .. } = &mut self.sharing;
-        let picker = &mut Picker { peer, crowd, need, brought: *brought, begun, rng };
+        let Sharing { rng, nodes, earlier, brought, .. } = &mut self.sharing;
+        let picker = &mut Picker { peer, crowd, need, brought: *brought, rng };
         let nodes_first = if takes_nodes { self.heal.pick(picker, &self.debts) } else { None };
         if nodes_first.is_some() || !peer.takes_bulk {
             return nodes_first;

@@ -115,14 +115,8 @@ impl SnapSync {
     fn guess_whole(&mut self, at: Pivot, peer: &Capacity, crowd: &Crowd) -> Option<Assignment> {
         let peer = &probing(peer);
         let rng = &mut self.sharing.rng;
-        let mut picker = Picker {
-            peer,
-            crowd,
-            need: Need::Unnamed,
-            brought: Default::default(),
-            begun: &[],
-            rng,
-        };
+        let mut picker =
+            Picker { peer, crowd, need: Need::Unnamed, brought: Default::default(), rng };
         self.debts.pick(&mut picker, at)
     }
 
