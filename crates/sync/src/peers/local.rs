@@ -11,8 +11,8 @@ use larkspur_wire::PeerId;
 use super::nearest::nearness;
 use super::{Peer, Peers};
 
-/// The others are spared while local servers are this many times as fast.
-const SPARING_FACTOR: f64 = 8.0;
+/// The others are spared while local servers are this many times as fast. A join then takes at most a quarter longer.
+const SPARING_FACTOR: f64 = 4.0;
 
 /// A peer that has had only small requests seems slower than it is. So after this long, and then at this interval, all
 /// are used for a trial, in which their requests grow to full size.
