@@ -77,6 +77,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Pieces by hash: what a joiner can prove, and how it sends that](pieces-by-hash.md)
 - [Joiners trade at a grid of pivots, and go on at the old one while they move](trading-in-a-crowd.md)
 - [Fellows that cost time](fellows-that-cost-time.md)
+- [Thin uplinks, scarce servers and a site's own node](uneven-crowds.md)
 - [Where a crowd's links were idle](filling-a-crowds-links.md)
 - [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
 - [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
