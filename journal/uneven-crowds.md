@@ -1,6 +1,6 @@
 # Thin uplinks, scarce servers and a site's own node
 
-**Status: stands. Crowds with very unequal uplinks are not mended.** [The design](../docs/design/crowds.md) says what was built.
+**Status: stands. Only thin uplinks are mended.** [The design](../docs/design/crowds.md) says what was built.
 
 **The problem.** An even crowd was near its bound, and other crowds were not. Joiners that can hardly upload took three times as long as one alone, or never finished.
 Scarce servers sent two copies. A site with a synced node still filled its link.
@@ -94,6 +94,12 @@ Sparing by place alone would let a slow neighbour hold a join back. Sparing by r
 
 With a factor of eight, `own-node.toml` at a tenth of its size went from 0.12 copies to 0.08 in the simulator. What is left is each joiner's first request to each far server.
 With real processes at a fifth, on cores that were full, it took 0.46: the site's server gave each joiner about 10 MB/s, which was under eight times the sum of the far rates. The factor is now four.
+
+## At full size
+
+[The results](../docs/results/speed.md#uneven-crowds) have three runs of each scenario with real processes. Thin joiners now finish in 43 to 51 s, where one alone takes 38.
+The servers of `scarce-origin.toml` still send 1.8 to 1.9 copies, which is far more than in the small runs, and was not traced.
+The site's link carried 0.05 to 0.10 copies, against 0.09 to 0.12 before. So the rule for local servers has shown a clear gain only in the simulator, and why it fails to hold with real processes was not traced either.
 
 ## A peer that answers briefly
 
