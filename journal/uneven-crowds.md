@@ -89,7 +89,7 @@ The wrong guess was that askers can protect a thin uplink among wide ones. Every
 
 ## A site's own node
 
-The site's server shared one window with the far servers, and a lone joiner kept every peer busy. Now [local servers](../docs/design/crowds.md#sites) come first.
+The site's server shared one window with the far servers, and a lone joiner kept every peer busy. We had local servers come first. **That rule was taken out again,** since it gained nothing clear with real processes and made an exception to the bound on bad peers. The commit "Spare far peers once local servers are four times as fast" has it.
 Sparing by place alone would let a slow neighbour hold a join back. Sparing by rates alone would never end, since a peer with small requests seems slow. Hence the factor and the trials.
 
 With a factor of eight, `own-node.toml` at a tenth of its size went from 0.12 copies to 0.08 in the simulator. What is left is each joiner's first request to each far server.

@@ -18,7 +18,7 @@ use crate::config::Config;
 use crate::crowd::Hints;
 use crate::event::{Action, Event};
 use crate::jobs::Sketches;
-use crate::peers::{CutLists, LocalFirst, Nearest, Peers};
+use crate::peers::{CutLists, Nearest, Peers};
 use crate::phase::{Carried, Submissions, Syncer};
 use crate::rebuilder::Rebuilder;
 use crate::report::{Recorder, Report};
@@ -44,7 +44,6 @@ pub struct Engine {
     peers: Peers,
     cut_lists: CutLists,
     nearest: Nearest,
-    local_first: LocalFirst,
     hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
@@ -81,7 +80,6 @@ impl Engine {
             cut_lists: CutLists::default(),
             peers: Peers::new(config.request_limit_bytes()),
             nearest: Nearest::new(config.network.root_interval),
-            local_first: LocalFirst::default(),
             hints: Hints::default(),
             pardons: Pardons::default(),
             rebuilder: Rebuilder::new(&config),
@@ -257,12 +255,7 @@ impl Engine {
                     peer.set_handshake_time(time);
                 }
             }
-            (Event::Named(peer), _) => {
-                self.chain.witnesses_mut().on_named(peer);
-                if let Some(peer) = self.peers.get_mut(peer) {
-                    peer.set_named();
-                }
-            }
+            (Event::Named(peer), _) => self.chain.witnesses_mut().on_named(peer),
             (Event::GoOn(number, answer), _) => {
                 answer.send(self.chain.go_on_from(number)).ok();
             }

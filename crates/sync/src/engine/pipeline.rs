@@ -38,11 +38,8 @@ impl Engine {
             write.given_up = self.chain.released_anchor();
         }
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
-        let pivot = syncer.snap().pivot().filter(|_| syncer.snap().is_downloading());
-        let afar = pivot.map(|pivot| self.local_first.spared(&self.peers, pivot.number, now));
-        let afar = afar.unwrap_or_default();
-        for (id, peer) in self.peers.iter_mut() {
-            peer.set_spared(syncer.spares(peer) || afar.contains(&id));
+        for (_, peer) in self.peers.iter_mut() {
+            peer.set_spared(syncer.spares(peer));
         }
     }
 

@@ -87,7 +87,7 @@ impl Nearest {
 }
 
 /// Tells which of `peers` are near and in good standing. One that has not been measured is taken to be like its subnet.
-pub(super) fn nearness(peers: &Peers, now: Duration) -> impl Fn(&Peer) -> bool + use<> {
+fn nearness(peers: &Peers, now: Duration) -> impl Fn(&Peer) -> bool + use<> {
     let has_far = peers.all().any(|peer| peer.least_reply_time() > Some(FAR_ROUND_TRIP));
     let quick = peers.all().filter(|peer| has_far && peer.distance() < NEAR_ROUND_TRIP);
     let subnets = BTreeSet::from_iter(quick.map(|peer| peer.connection().subnet));

@@ -64,13 +64,11 @@ pub(crate) struct Peer {
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
-    /// Whether the operator has named it.
-    is_named: bool,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
     is_suspended: bool,
-    /// Whether it is asked for no state, so that its uplink is left to blocks, or the link to it is spared.
+    /// Whether it is asked for no state, so that its uplink is left to blocks.
     is_spared: bool,
     is_late_with_blocks: bool,
     /// Whether it sent the last block that it was asked for within the patience that blocks get.
@@ -111,7 +109,6 @@ impl Peer {
             piece_seconds: Ewma::default(),
             chunks_time: None,
             handshake_time: Duration::MAX,
-            is_named: false,
             allowance,
             is_suspended: false,
             is_spared: false,
@@ -375,14 +372,6 @@ impl Peer {
         self.handshake_time = time;
     }
 
-    pub(crate) fn set_named(&mut self) {
-        self.is_named = true;
-    }
-
-    pub(super) fn is_named(&self) -> bool {
-        self.is_named
-    }
-
     /// The shortest round trip that it has proven, by a reply or in its handshake.
     pub(super) fn distance(&self) -> Duration {
         self.handshake_time.min(self.least_reply_time().unwrap_or(Duration::MAX))
@@ -446,7 +435,7 @@ impl Peer {
             sends_diffs: false,
             heals_by_ranges: self.speaks_snap_2,
             takes_prefetches: false,
-            stock: self.stock.clone().filter(|_| !self.is_suspended && !self.is_spared),
+            stock: self.stock.clone().filter(|_| !self.is_suspended),
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),
             source: self.source(),

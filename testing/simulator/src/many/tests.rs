@@ -1,7 +1,6 @@
 mod crowds;
 mod dead_server;
 mod few_fellows;
-mod own_server;
 
 use std::time::Duration;
 
