@@ -118,6 +118,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 ### Hashing and the store
 
 - [The store of format 13: the design](the-store-of-format-13.md)
+- [One manifest, and recovery without a search](one-manifest.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)
