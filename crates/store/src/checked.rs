@@ -5,14 +5,14 @@
 //! The commit that declares a block also notes it here, so no crash parts the two.
 
 use alloy_primitives::B256;
-use alloy_rlp::{Decodable, EMPTY_LIST_CODE, RlpDecodable, RlpEncodable, RlpEncodableWrapper};
+use alloy_rlp::{RlpDecodable, RlpDecodableWrapper, RlpEncodable, RlpEncodableWrapper};
 use larkspur_chain::{BlockRef, TrustedHeader};
 
 /// Every commit has them all. Only a heal or a backlog ends a run, and validators send only recent blocks again.
 const MAX_RUNS: usize = 8;
 
 /// The latest runs of such blocks, oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodableWrapper)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodableWrapper, RlpDecodableWrapper)]
 pub struct CheckedBlocks(Vec<Run>);
 
 /// Consecutive blocks. The hash tells them from those of another branch.
@@ -49,15 +49,5 @@ impl CheckedBlocks {
         if self.0.len() > MAX_RUNS {
             self.0.remove(0);
         }
-    }
-}
-
-impl Decodable for CheckedBlocks {
-    /// In a commit of format 10 the position comes in their place, and begins with a flag.
-    fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Self> {
-        if input.first().is_some_and(|byte| *byte < EMPTY_LIST_CODE) {
-            return Ok(Self::default());
-        }
-        Vec::decode(input).map(Self)
     }
 }

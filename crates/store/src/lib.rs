@@ -5,24 +5,25 @@
 //! storage or code does not match it is a [`Debt`], committed with it. So the store is complete at a
 //! root exactly when [`Store::root`] is that root and no debt is open.
 //!
-//! The truth is the *log*: checksummed records that say where they belong and are never
-//! overwritten. Most are *pages*, each with all the leaves under one path of one tree. The *index*
-//! is the top of every tree, in memory, with the hash and the location of each page. There is one
+//! The *log* has checksummed records that are never overwritten. Most are *pages*, each with all the leaves under
+//! one path of one tree. The *index* is the top of every tree, in memory, with the hash and the location of each
+//! page. Its changes go to the *index log*, which is kept twice and is all that an opening reads. There is one
 //! writer, the [`Store`], and any number of [`Reader`]s, which never wait for its disk.
 //!
 //! | to change | see |
 //! |---|---|
 //! | the files, and how they become durable | `files` |
-//! | where a store stands | `position` |
+//! | where a store stands, and what an opening reads | `position`, `index_log` |
 //! | what a page holds | `pages` |
 //! | the top of the trie, and how old roots stay readable | `index` |
 //! | how leaves, nodes and proofs are read | `read` |
 //! | how a verified range becomes pages, off the writer's thread | `packed` |
 //! | how ranges, healed leaves, blocks and imports are written | `write` |
-//! | compaction, collecting code, and snapshots of the index | `maintenance` |
+//! | compaction, and collecting code | `maintenance` |
 //! | reading every file, to find damage early | `scrub` |
 //! | the headers of the chain, which peers fetch by hash | `header_log` |
 //! | opening after a crash, auditing and repairing | `recovery` |
+//! | folders of earlier releases | `released` |
 
 mod block_log;
 mod bodies;
@@ -32,13 +33,13 @@ mod codec;
 mod cores;
 mod debts;
 mod disk_use;
-mod dropped;
 mod error;
 mod files;
 mod gaps;
 mod header_log;
 mod import;
 mod index;
+mod index_log;
 mod maintenance;
 mod meta;
 mod options;
@@ -48,6 +49,7 @@ mod position;
 mod proof_log;
 mod read;
 mod recovery;
+mod released;
 mod scrub;
 mod shared;
 mod store;

@@ -1,14 +1,14 @@
 //! What the writer and all readers of a store share: the log, and the index of it.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use alloy_primitives::B256;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
 use crate::block_log::BlockLog;
-use crate::dropped::Dropped;
-use crate::files::Log;
+use crate::files::{Location, Log};
 use crate::header_log::HeaderLog;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
@@ -32,11 +32,42 @@ pub(crate) struct Shared {
     pub proofs: ProofLog,
     /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
     pub index: RwLock<Index>,
-    /// That of the last commit, for the scrub.
-    pub dropped: RwLock<Option<Dropped>>,
+    pub missing: RwLock<Missing>,
+}
+
+/// What a store that damage has set back is waiting for.
+#[derive(Clone, Default)]
+pub(crate) struct Missing {
+    /// The records that could not be read.
+    pub records: Arc<[Location]>,
+    /// Whether a heal has written anything since.
+    pub has_healed: bool,
+}
+
+impl Missing {
+    /// Whether a return to the kept checkpoint would gain anything. It costs a heal all its work, so it then has to gain all.
+    pub(crate) fn is_back(&self, log: &Log) -> Result<bool> {
+        for record in &*self.records {
+            if log.is_intact(*record)? != self.has_healed {
+                return Ok(!self.has_healed);
+            }
+        }
+        Ok(self.has_healed && !self.records.is_empty())
+    }
 }
 
 impl Shared {
+    pub(crate) fn new(log: Log, index: Index, options: &Options) -> Self {
+        Self {
+            blocks: BlockLog::new(log.folder(), log.header(log.end()), options),
+            headers: HeaderLog::new(log.folder()),
+            proofs: ProofLog::default(),
+            index: RwLock::new(index),
+            missing: RwLock::default(),
+            log,
+        }
+    }
+
     /// Makes a durable store in the new folder `dir`. It knows what this one has confirmed and seen of the chain.
     pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
         // It is read first, so that it is no later than the log.

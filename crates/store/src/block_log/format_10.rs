@@ -11,7 +11,6 @@ use super::Anchor;
 use super::contents::{Contents, Kind, Place, SavedBlock};
 use crate::Result;
 use crate::files::{Folder, Name};
-use crate::meta::digest;
 
 /// The file `submitted`, before its checksum.
 #[derive(RlpDecodable)]
@@ -71,7 +70,7 @@ pub(super) fn remove(folder: &Folder) -> Result<()> {
 
 fn submitted(bytes: &[u8]) -> Option<Submitted> {
     let (body, sum) = bytes.split_last_chunk()?;
-    if digest(body).to_le_bytes() != *sum {
+    if twox_hash::XxHash3_64::oneshot(body).to_le_bytes() != *sum {
         return None;
     }
     alloy_rlp::decode_exact(body).ok()

@@ -35,7 +35,7 @@ use self::files::{Files, read_block};
 pub use self::notes::{ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
-use crate::files::{Folder, Header, Log, LogPosition, Name, Records, record_bytes};
+use crate::files::{read_either_way, Folder, Header, Log, LogPosition, Name, Records, record_bytes};
 use crate::{Error, Options, Result};
 
 /// A store's block log. Any thread may use it.
@@ -121,9 +121,7 @@ impl BlockLog {
                     floor = floor.with_confirmed(declared);
                 }
             }
-            // A new mark keeps out the version that would miss its files.
             if let Some(blocks) = imported
-                && unless_full(log.make_mark())?
                 && unless_full(state.append(Kind::Checked, &blocks, &floor))?
             {
                 format_10::remove(log.folder())?;
@@ -137,8 +135,20 @@ impl BlockLog {
     }
 
     /// The start and length of each sector that the device failed to read when it was loaded.
-    pub(crate) fn unread_sectors(&self) -> Vec<(LogPosition, usize)> {
+    fn unread_sectors(&self) -> Vec<(LogPosition, usize)> {
         self.state.lock().files.unread.clone()
+    }
+
+    /// Whether any of those can be read now.
+    pub(crate) fn is_any_sector_back(&self) -> Result<bool> {
+        for (start, len) in self.unread_sectors() {
+            if let Some(file) = self.folder.open(Name::BlockLog(start.file))?
+                && read_either_way(&*file, &mut vec![0; len], start.offset.into()).is_ok()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn floor(&self) -> Anchor {

@@ -15,22 +15,46 @@ use crate::{Error, Result};
 /// Files that only the first format has, which was a RocksDB database.
 const FIRST_FORMAT_FILES: [&str; 2] = ["CURRENT", "IDENTITY"];
 
+/// One of the two copies of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Side {
+    A,
+    B,
+}
+
+impl Side {
+    pub(crate) const BOTH: [Self; 2] = [Self::A, Self::B];
+
+    pub(crate) fn other(self) -> Self {
+        if self == Self::A { Self::B } else { Self::A }
+    }
+
+    fn letter(self) -> &'static str {
+        if self == Self::A { "a" } else { "b" }
+    }
+
+    fn parse(letter: &str) -> Option<Self> {
+        Self::BOTH.into_iter().find(|side| side.letter() == letter)
+    }
+}
+
 /// A file of the store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Name {
     /// A part of the log. Numbers start at one.
     Log(u32),
-    /// A snapshot of the index, which spares an opening most of the log.
-    Snapshot,
-    /// The next snapshot, until it is complete.
-    SnapshotDraft,
-    /// How far the log has been synced, which tells damage from a torn write.
-    Mark,
-    /// The mark of a new opening, until it is durable.
+    /// A part of the index log. Numbers start at one.
+    Index(u32, Side),
+    /// How far the index log has been synced.
+    Mark(Side),
+    /// What is about to replace a file of either, until it is durable.
+    IndexDraft,
     MarkDraft,
-    /// The snapshot of a [pinned](super::pin) base.
+    /// In formats 10 to 12, the mark, and the snapshot of the index.
+    ReleasedMark,
+    Snapshot,
+    /// In formats 11 and 12, the snapshot of a pinned base, and its mark while the store went back to it.
     BaseSnapshot,
-    /// Its mark, while the store goes back to it.
     BaseMark,
     /// Room that is kept for compacting a full disk.
     Reserve,
@@ -56,7 +80,7 @@ pub(crate) enum Name {
     SubmittedDraft,
     /// In format 10, one of the last blocks that were applied.
     Applied(u8),
-    /// What is to be left of a file of the log whose last writes are rolled back.
+    /// In formats 10 to 12, what was to be left of a file of the log whose last writes were rolled back.
     LogDraft,
     /// There for a moment, to find out whether the device works, or has room.
     Probe,
@@ -67,26 +91,24 @@ impl Name {
     fn has_data(&self) -> bool {
         let is_of_format_10 = matches!(self, Self::Blocks | Self::Submitted | Self::Applied(_));
         is_of_format_10
-            || matches!(self, Self::Log(_) | Self::Undo(_) | Self::Snapshot | Self::BaseSnapshot)
+            || matches!(self, Self::Log(_) | Self::Index(..) | Self::Undo(_) | Self::Snapshot | Self::BaseSnapshot)
     }
 
-    /// Whether it has [parity](super::parity). A bad sector in any other file costs no root.
+    /// Whether it has [parity](super::parity). Any other file is kept twice, or a bad sector in it costs no root.
     pub(super) fn has_parity(&self) -> bool {
-        let is_snapshot = matches!(self, Self::Snapshot | Self::SnapshotDraft | Self::BaseSnapshot);
-        is_snapshot || self.is_mirrored() || matches!(self, Self::Log(_) | Self::LogDraft)
+        matches!(self, Self::Log(_) | Self::Snapshot)
     }
 
-    /// Whether that parity is a second copy.
-    pub(super) fn is_mirrored(&self) -> bool {
-        matches!(self, Self::Mark | Self::MarkDraft | Self::BaseMark)
+    pub(super) fn is_mark(&self) -> bool {
+        matches!(self, Self::Mark(_) | Self::ReleasedMark)
     }
 
     /// The opposite of [`Folder::path`].
     pub(super) fn parse(name: &str) -> Option<Self> {
         Some(match name {
             "index" => Self::Snapshot,
-            "index.draft" => Self::SnapshotDraft,
-            "mark" => Self::Mark,
+            "index.draft" => Self::IndexDraft,
+            "mark" => Self::ReleasedMark,
             "mark.draft" => Self::MarkDraft,
             "base.index" => Self::BaseSnapshot,
             "base.mark" => Self::BaseMark,
@@ -102,6 +124,11 @@ impl Name {
             "log.draft" => Self::LogDraft,
             "probe" => Self::Probe,
             _ => match name.split_once('.')? {
+                ("mark", side) => Self::Mark(Side::parse(side)?),
+                ("index", rest) => {
+                    let (number, side) = rest.split_once('.')?;
+                    Self::Index(number.parse().ok()?, Side::parse(side)?)
+                }
                 ("applied", place) => Self::Applied(place.parse().ok()?),
                 ("blocks", number) if number.len() >= 8 => Self::BlockLog(number.parse().ok()?),
                 ("undo", number) if number.len() >= 8 => Self::Undo(number.parse().ok()?),
@@ -120,8 +147,10 @@ impl fmt::Display for Name {
         match self {
             Self::Log(number) => write!(f, "{number:08}.log"),
             Self::Snapshot => f.write_str("index"),
-            Self::SnapshotDraft => f.write_str("index.draft"),
-            Self::Mark => f.write_str("mark"),
+            Self::IndexDraft => f.write_str("index.draft"),
+            Self::Index(number, side) => write!(f, "index.{number:08}.{}", side.letter()),
+            Self::Mark(side) => write!(f, "mark.{}", side.letter()),
+            Self::ReleasedMark => f.write_str("mark"),
             Self::MarkDraft => f.write_str("mark.draft"),
             Self::BaseSnapshot => f.write_str("base.index"),
             Self::BaseMark => f.write_str("base.mark"),
@@ -158,8 +187,6 @@ pub(crate) struct Folder {
     /// The size of the sectors of the parity that is written.
     pub(super) sector_bytes: usize,
     pub(super) failed_reads: Arc<FailedReads>,
-    /// The folder of which it is a [view](Self::at_base).
-    pub(super) underlying: Option<Arc<Self>>,
 }
 
 impl Folder {
@@ -170,7 +197,6 @@ impl Folder {
             is_read_only: false,
             sector_bytes: SECTOR_BYTES,
             failed_reads: Arc::default(),
-            underlying: None,
         }
     }
 
@@ -228,6 +254,11 @@ impl Folder {
         Ok(self.fs.list(&self.dir)?.iter().filter_map(|name| Name::parse(name)).collect())
     }
 
+    /// The numbers of the files of the index log of which either copy is there, ascending.
+    pub(crate) fn index_numbers(&self) -> Result<Vec<u32>> {
+        self.numbers(|name| if let Name::Index(number, _) = name { Some(number) } else { None })
+    }
+
     /// The numbers of the block log's files, ascending.
     pub(crate) fn block_log_numbers(&self) -> Result<Vec<u32>> {
         self.numbers(|name| if let Name::BlockLog(number) = name { Some(number) } else { None })
@@ -237,6 +268,7 @@ impl Folder {
     pub(crate) fn numbers(&self, number: impl Fn(Name) -> Option<u32>) -> Result<Vec<u32>> {
         let mut numbers = Vec::from_iter(self.names()?.into_iter().filter_map(number));
         numbers.sort_unstable();
+        numbers.dedup();
         Ok(numbers)
     }
 
@@ -271,15 +303,21 @@ impl Folder {
         if name.has_parity() { self.remove_parity(name) } else { Ok(()) }
     }
 
-    /// Renames a file, and its parity with it.
+    /// Renames a file that has no parity.
     pub(crate) fn rename(&self, from: Name, to: Name) -> Result<()> {
-        if to.is_mirrored() {
-            return self.rename_with_mirror(from, to);
-        }
-        if to.has_parity() {
-            return self.rename_with_parity(from, to);
-        }
         Ok(self.fs.rename(&self.path(from), &self.path(to))?)
+    }
+
+    /// Durably puts a file of the mark or of the index log with these `bytes` in the place of any that has this `name`.
+    pub(super) fn replace(&self, name: Name, bytes: &[u8]) -> Result<Arc<dyn File>> {
+        let draft = if name.is_mark() { Name::MarkDraft } else { Name::IndexDraft };
+        let file = self.create(draft)?;
+        if let Err(error) = file.write_at(bytes, 0).and_then(|()| file.sync()) {
+            self.remove(draft)?;
+            return Err(error.into());
+        }
+        self.rename(draft, name)?;
+        self.sync().map(|()| file)
     }
 
     /// Gives a file the name `to` in `other`. False if the file system cannot link the two.

@@ -1,30 +1,20 @@
 //! Reading a store that another process is writing, or may begin to, without its help.
 //!
-//! No record is ever overwritten, and a file is removed or replaced only after the mark has passed
-//! the records that take its place. So the files that are there while the mark stands still, cut
-//! off at that mark, are the store as a power cut would leave it. Once they are open, the writer
-//! can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves
-//! nothing behind.
+//! No record is ever overwritten, and a file is removed only once the mark no longer leads to it. So the files that
+//! are there while the mark stands still are the store as a power cut would leave it. Once they are open, the writer
+//! can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves nothing behind.
 //!
-//! If the mark is damaged, the end of the last file takes its place. That too passes every record
-//! before a file is removed for it.
+//! If the mark is damaged, the end of the last file takes its place. That too moves before any file is removed.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::device::OnDevice;
-use super::folder::{Folder, Name};
-use super::header::HEADER_BYTES;
-use super::log::Log;
-use super::mark::{MarkCopies, new_mark};
-use super::parity::Parity;
-use super::pin::BaseMark;
-use super::record::LogPosition;
-use super::records::Records;
+use super::folder::{Folder, Name, Side};
+use super::header::{HEADER_BYTES, Header};
 use super::retry::read_either_way;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
@@ -33,72 +23,36 @@ use crate::{Error, Result};
 /// syncs meanwhile.
 const TRIES: usize = 10_000;
 
-/// The files of a pinned base. As long as the second is missing, no return to it has changed any file.
-const PIN: [Name; 2] = [Name::BaseSnapshot, Name::BaseMark];
+const MARKS: [Name; 3] = [Name::Mark(Side::A), Name::Mark(Side::B), Name::ReleasedMark];
+
+type Files = BTreeMap<PathBuf, Arc<dyn File>>;
 
 /// A file system on which one store's folder stays as it was at one moment.
 pub(crate) struct Frozen {
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
-    files: BTreeMap<PathBuf, Arc<dyn File>>,
-    snapshot: PathBuf,
+    files: Files,
 }
 
 impl Frozen {
-    /// Takes the whole of a store that nobody is writing, whatever has become of its mark. A writer
-    /// is kept out only while the files are being opened: it never adds to those of an earlier one.
-    pub(crate) fn capture_closed(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
-        let folder = Folder::new(fs.clone(), dir);
-        let _lock = folder.lock(true)?;
-        let logs = folder.log_numbers()?.into_iter().map(Name::Log);
-        let mut files = capture_blocks(&folder)?;
-        for name in logs.chain([Name::Mark, Name::Snapshot]).chain(PIN) {
-            if let Some(file) = folder.open(name)? {
-                files.insert(folder.path(name), file);
-            }
-        }
-        Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) })
-    }
-
+    /// Takes the store in `dir`, whether or not another process is writing it.
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
-        let folder = Folder::new(fs.clone(), dir);
-        let mut logs: BTreeMap<u32, Arc<dyn File>> = BTreeMap::new();
+        let folder = Folder::new(fs.clone(), dir).read_only(true);
         // They come first, so that their floor is never a later block than the log has.
         let blocks = capture_blocks(&folder)?;
+        let mut files = Files::new();
         for _ in 0..TRIES {
-            let Some((end, mark)) = find_end(&folder)? else { continue };
-            let mut present = BTreeMap::new();
-            for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
-                let file = match logs.remove(&number) {
-                    // The number of a file whose writes were rolled back is used again.
-                    Some(file) if file.links()? > 0 => Some(file),
-                    _ => folder.open(Name::Log(number))?,
-                };
-                if let Some(file) = file {
-                    present.insert(number, file);
-                }
-            }
-            logs = present;
-            // It comes last: a newer snapshot needs fewer files, and an older one may need more.
-            let mut files = BTreeMap::new();
-            for name in [Name::Snapshot].into_iter().chain(PIN) {
-                if let Some(file) = folder.open(name)? {
-                    files.insert(folder.path(name), file);
-                }
-            }
-            if find_end(&folder)?.is_none_or(|(now, _)| now != end) {
+            let before = folder.read_until_sure(|| Moment::of(&folder))?;
+            files = capture_state(&folder, files)?;
+            if folder.read_until_sure(|| Moment::of(&folder))? != before {
                 continue;
             }
-
-            files.insert(folder.path(Name::Mark), Arc::new(FileCopy(mark.encode())));
-            for (number, mut file) in logs {
-                if number == end.file {
-                    file = Arc::new(Prefix { file, bytes: end.offset.into() });
-                }
-                files.insert(folder.path(Name::Log(number)), file);
+            for (name, copies) in before.marks {
+                let bytes = copies.iter().flat_map(Header::encode).collect();
+                files.insert(folder.path(name), Arc::new(FileCopy(bytes)));
             }
             files.extend(blocks);
-            return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
+            return Ok(Self { fs, dir: dir.into(), files });
         }
         Err(Error::Io("the store is in use, and its files do not stand still; try again".into()))
     }
@@ -112,9 +66,53 @@ impl Frozen {
     }
 }
 
+/// What changes before the writer removes any file.
+#[derive(PartialEq)]
+struct Moment {
+    /// The intact copies in each file of the mark that is there.
+    marks: Vec<(Name, Vec<Header>)>,
+    /// If the mark is damaged, the last file of each log with its size.
+    last_files: Vec<(Name, u64)>,
+}
+
+impl Moment {
+    fn of(folder: &Folder) -> Result<Self> {
+        let mut moment = Self { marks: Vec::new(), last_files: Vec::new() };
+        for name in MARKS {
+            if let Some(file) = folder.open(name)? {
+                moment.marks.push((name, folder.copies_in(&file)?));
+            }
+        }
+        if moment.marks.iter().all(|(_, copies)| copies.len() <= 2) {
+            let index = folder.index_numbers()?.pop().map(|it| Side::BOTH.map(|side| Name::Index(it, side)));
+            for name in index.into_iter().flatten().chain(folder.log_numbers()?.pop().map(Name::Log)) {
+                moment.last_files.push((name, folder.open(name)?.map_or(Ok(0), |it| it.size())?));
+            }
+        }
+        Ok(moment)
+    }
+}
+
+/// The files that have the state. Those of an `earlier` try need not be opened again.
+fn capture_state(folder: &Folder, mut earlier: Files) -> Result<Files> {
+    let mut files = Files::new();
+    let mut names = folder.names()?;
+    names.retain(|name| {
+        matches!(name, Name::Log(_) | Name::Index(..) | Name::Snapshot | Name::BaseSnapshot | Name::BaseMark)
+    });
+    for name in names {
+        let file = match earlier.remove(&folder.path(name)) {
+            // The name of a file whose writes were rolled back is used again.
+            Some(file) if matches!(name, Name::Log(_) | Name::Index(..)) && file.links()? > 0 => Some(file),
+            _ => folder.open(name)?,
+        };
+        files.extend(file.map(|file| (folder.path(name), file)));
+    }
+    Ok(files)
+}
+
 /// The files that have blocks or headers. The last of the block log is copied, since any writer goes on in it.
-fn capture_blocks(folder: &Folder) -> Result<BTreeMap<PathBuf, Arc<dyn File>>> {
-    let folder = &folder.clone().read_only(true);
+fn capture_blocks(folder: &Folder) -> Result<Files> {
     let mut files = BTreeMap::new();
     let mut last = None;
     for name in folder.names()? {
@@ -146,64 +144,6 @@ impl Folder {
     pub(crate) fn freeze(&self) -> Result<Frozen> {
         Frozen::capture(self.fs.clone(), &self.dir)
     }
-
-    /// The same folder, for reading, as it would be after a return to the base at `mark`.
-    pub(crate) fn at_base(&self, mark: &BaseMark) -> Result<Self> {
-        self.at_base_without(mark, None)
-    }
-
-    /// The same, without the file of the log that has the number `left_out`.
-    pub(crate) fn at_base_without(&self, mark: &BaseMark, left_out: Option<u32>) -> Result<Self> {
-        let end = mark.header.position;
-        let mut files = BTreeMap::new();
-        for name in self.names()? {
-            let Some(file) = self.open(name)? else { continue };
-            let file = match name {
-                Name::Log(number) if number > end.file || Some(number) == left_out => continue,
-                Name::Log(number) if number == end.file => {
-                    Arc::new(Prefix { file, bytes: end.offset.into() })
-                }
-                Name::Reserve | Name::BaseMark => continue,
-                _ => file,
-            };
-            files.insert(self.path(name), file);
-        }
-        files.insert(self.path(Name::Mark), Arc::new(FileCopy(new_mark(mark.header, &mark.note))));
-        let snapshot = self.path(Name::Snapshot);
-        if let Some(pinned) = files.remove(&self.path(Name::BaseSnapshot)) {
-            files.remove(&snapshot);
-            if pinned.size()? > 0 {
-                files.insert(snapshot.clone(), pinned);
-            }
-        }
-        let frozen = Frozen { fs: self.fs.clone(), dir: self.dir.clone(), files, snapshot };
-        let view = Self::new(Arc::new(frozen), &self.dir).read_only(true);
-        Ok(Self { underlying: Some(Arc::new(self.clone())), ..view })
-    }
-}
-
-impl Log {
-    /// Gives a read-only log a further file, which has `records` and is only in memory. Returns where they start.
-    pub(crate) fn append_in_memory(&self, records: Records) -> LogPosition {
-        assert!(self.folder().is_read_only());
-        let last = self.files().into_keys().fold(self.end().file, u32::max);
-        let start = LogPosition { file: last.saturating_add(1), offset: 0 };
-        self.replace_file(start.file, Arc::new(FileCopy(records.seal(self.salt(), start))));
-        start
-    }
-}
-
-/// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.
-fn find_end(folder: &Folder) -> Result<Option<(LogPosition, MarkCopies)>> {
-    let mark = folder.mark_copies()?;
-    // The copies that are left of a damaged mark may all be from the sync before the last.
-    if let Some(newest) = mark.newest().filter(|_| mark.are_all()) {
-        return Ok(Some((newest.position, mark)));
-    }
-    let Some(number) = folder.log_numbers()?.pop() else { return Ok(None) };
-    let Some(last) = folder.open(Name::Log(number))? else { return Ok(None) };
-    let offset = u32::try_from(last.size()?).unwrap_or(u32::MAX);
-    Ok(Some((LogPosition { file: number, offset }, mark)))
 }
 
 fn header_bytes(file: &dyn File) -> io::Result<[u8; HEADER_BYTES as usize]> {
@@ -255,13 +195,9 @@ impl FileSystem for Frozen {
         self.fs.rename(from, to)
     }
 
-    /// Refuses to link the snapshot, since the writer may have replaced it under the same name. A clone
-    /// then copies the one that is open, as it does with a file of the log that has been removed, or
-    /// whose name is now that of another store's file.
+    /// Refuses to link a file whose name is now that of another. A clone then copies the one that is open, as it does
+    /// with a file that has been removed.
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        if from == self.snapshot {
-            return Err(io::ErrorKind::Unsupported.into());
-        }
         let ours = header_bytes(&*self.open(from)?)?;
         self.fs.link(from, to)?;
         let linked = self.fs.open(to).and_then(|file| header_bytes(&*file));
@@ -282,62 +218,6 @@ impl FileSystem for Frozen {
 
     fn pause(&self, time: Duration) {
         self.fs.pause(time);
-    }
-}
-
-/// The first bytes of a file that is still growing.
-struct Prefix {
-    file: Arc<dyn File>,
-    bytes: u64,
-}
-
-impl File for Prefix {
-    fn parity(&self) -> Option<&Parity> {
-        self.file.parity()
-    }
-
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.file.size()?.min(self.bytes))
-    }
-
-    fn links(&self) -> io::Result<u64> {
-        self.file.links()
-    }
-
-    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_at(buffer, offset)
-    }
-
-    fn read_uncached(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_uncached(buffer, offset)
-    }
-
-    fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.rewrite(bytes, offset)
-    }
-
-    fn is_cached(&self, offset: u64) -> bool {
-        self.file.is_cached(offset)
-    }
-
-    fn prefetch(&self, bytes: Range<u64>) {
-        self.file.prefetch(bytes);
-    }
-
-    fn drop_cache(&self) -> io::Result<()> {
-        self.file.drop_cache()
-    }
-
-    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
-        read_only()
-    }
-
-    fn allocate(&self, _: u64) -> io::Result<()> {
-        read_only()
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        read_only()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// The format of the files that are written. It goes up with every change that an older version would misread.
-/// That version refuses a folder if any header in it is of a later format, and an opening renews the mark first.
+/// That version refuses a folder if any header in it is of a later format, and an upgrade renews the mark first.
 pub const FORMAT: u64 = 13;
 
 /// The oldest that is read. A file of the log keeps its format for life, since a backup may share it.
@@ -34,8 +34,7 @@ pub(crate) struct Header {
     /// The store's secret, which goes into the checksum of every record.
     pub salt: u64,
     pub network: u64,
-    /// In a file of the log, where the log ended before it. In a snapshot, where replay must start.
-    /// In the mark, how far the log is durable.
+    /// In a file of either log, where that log ended before it. In the mark, how far the index log is durable.
     pub position: LogPosition,
 }
 

@@ -1,28 +1,25 @@
-//! The log: numbered, append-only files that hold every page, delta, code and commit.
+//! The log: numbered, append-only files that hold every page, delta and code. The index log is [kept beside it](super::commit).
 //!
 //! Only the newest file, the *head*, is written to, and only by the opening that created it. So a
 //! file that a clone shares never changes. A file is synced before the next is created, so only the
 //! last can be torn. Once a write or a sync has failed, every later one fails too.
-//!
-//! Each sync makes the head's [parity](super::parity) durable before it moves the mark. So all before the mark is protected.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use super::commit::{IndexFiles, end_after, next_number};
 use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
-use super::mark::{MarkFile, mark_bytes};
-use super::note::Note;
+use super::mark::Mark;
 use super::parity::HeadParity;
 use super::record::{Location, LogPosition, RecordKind};
 use super::records::Records;
-use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};
+use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
@@ -47,68 +44,83 @@ pub(crate) struct Log {
     salt: u64,
     network: u64,
     files: RwLock<BTreeMap<u32, Arc<dyn File>>>,
-    tail: Mutex<Tail>,
+    pub(super) index: Mutex<IndexFiles>,
+    origin: Origin,
+    pub(super) tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
-    mark: Mutex<Option<MarkFile>>,
+    pub(super) mark: Mutex<Option<Mark>>,
     /// Held while a clone is made, and while a file that it would need is removed or replaced.
     names: Mutex<()>,
     suspects: Mutex<BTreeSet<LogPosition>>,
-    /// Whether the scrub has found damage that an opening would meet, and the writer has yet to learn.
-    has_damage_in_replay: AtomicBool,
-    has_had_snapshot: AtomicBool,
     kept_base: Mutex<Option<LogPosition>>,
     _lock: Lock,
 }
 
-#[derive(Clone)]
-struct Head {
-    file: Arc<dyn File>,
-    parity: Arc<HeadParity>,
+/// What says where the pages of a log are.
+pub(crate) enum Origin {
+    IndexLog,
+    /// The commits of a released format, with this snapshot if any. Such a log is only read.
+    Released(Option<Arc<dyn File>>),
 }
 
 #[derive(Clone)]
-struct Tail {
-    /// It is ended only under the lock of the mark.
-    head: Option<Head>,
-    end: LogPosition,
-    /// What the mark is to say when it gets to that end.
-    note: Arc<Note>,
-    durable: LogPosition,
-    durable_note: Arc<Note>,
-    /// The size of the mark. It is written in place, so it stays as long as its longest note has made it.
-    mark_bytes: u64,
+pub(super) struct Head {
+    pub file: Arc<dyn File>,
+    pub parity: Arc<HeadParity>,
+}
+
+/// Where the log of pages, the index log, and the last manifest in that end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ends {
+    pub pages: LogPosition,
+    pub index: LogPosition,
+    pub manifest: LogPosition,
+}
+
+#[derive(Clone)]
+pub(super) struct Tail {
+    /// Either head is begun and ended only under the lock of the mark.
+    pub head: Option<Head>,
+    pub index_head: Option<[Arc<dyn File>; 2]>,
+    pub written: Ends,
+    pub durable: Ends,
+    pub marked: LogPosition,
     failure: Option<Error>,
 }
 
 impl Log {
-    /// A log of `files`, which is durable up to its end, `header.position`. Its mark is to have `note`.
-    pub(crate) fn new(
+    /// A log of `files`, which is durable up to its `ends`.
+    pub(super) fn new(
         folder: Folder,
         lock: Lock,
         files: BTreeMap<u32, Arc<dyn File>>,
-        header: Header,
-        note: Note,
+        Header { salt, network, .. }: Header,
+        ends: Ends,
+        marked: LogPosition,
     ) -> Self {
-        let Header { salt, network, position: end, .. } = header;
-        let note = Arc::new(note);
-        let durable_note = note.clone();
-        let mark_bytes = mark_bytes(&note);
-        let tail =
-            Tail { head: None, end, note, durable: end, durable_note, mark_bytes, failure: None };
+        let tail = Tail { head: None, index_head: None, written: ends, durable: ends, marked, failure: None };
         Self {
             folder,
             salt,
             network,
             files: RwLock::new(files),
+            index: Mutex::default(),
+            origin: Origin::IndexLog,
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
             suspects: Mutex::default(),
-            has_damage_in_replay: AtomicBool::new(false),
-            has_had_snapshot: AtomicBool::new(false),
             kept_base: Mutex::default(),
             _lock: lock,
         }
+    }
+
+    pub(crate) fn with_origin(self, origin: Origin) -> Self {
+        Self { origin, ..self }
+    }
+
+    pub(crate) fn origin(&self) -> &Origin {
+        &self.origin
     }
 
     pub(crate) fn folder(&self) -> &Folder {
@@ -130,35 +142,24 @@ impl Log {
 
     /// The position after the last write.
     pub(crate) fn end(&self) -> LogPosition {
-        self.tail.lock().end
+        self.tail.lock().written.pages
     }
 
-    /// The position up to which a power cut loses nothing.
-    pub(crate) fn durable(&self) -> LogPosition {
+    /// The positions up to which a power cut loses nothing.
+    pub(crate) fn durable(&self) -> Ends {
         self.tail.lock().durable
     }
 
     /// The number of the head, or of the next file if there is no head.
     pub(super) fn first_open_file(&self) -> u32 {
         let tail = self.tail.lock();
-        tail.end.file.saturating_add(tail.head.is_none().into())
+        tail.written.pages.file.saturating_add(tail.head.is_none().into())
     }
 
     /// The number of the head and the size of its parity, if there is a head.
     pub(crate) fn head_parity_bytes(&self) -> Option<(u32, u64)> {
         let tail = self.tail.lock();
-        Some((tail.end.file, tail.head.as_ref()?.parity.bytes()))
-    }
-
-    /// What a mark says that is made now.
-    pub(super) fn durable_mark(&self) -> (Header, Arc<Note>) {
-        let tail = self.tail.lock();
-        (self.header(tail.durable), tail.durable_note.clone())
-    }
-
-    /// The size of the mark.
-    pub(crate) fn mark_bytes(&self) -> u64 {
-        self.tail.lock().mark_bytes
+        Some((tail.written.pages.file, tail.head.as_ref()?.parity.bytes()))
     }
 
     /// Its files, by number.
@@ -173,24 +174,21 @@ impl Log {
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
     /// they start. They are durable after the next [`Self::sync`]. If they are `queued`, another thread writes them.
-    /// `update` is told where they end, and brings the note up to date.
     pub(crate) fn append(
         &self,
         records: Records,
         file_bytes: u64,
         queued: Option<Cache>,
-        update: impl FnOnce(&mut Note, LogPosition),
     ) -> Result<LogPosition> {
-        let Tail { head, end, .. } = self.healthy_tail()?;
+        let Tail { head, written, .. } = self.healthy_tail()?;
         // A full head is let go first, so that only one stripe is ever in memory.
-        let head = head.filter(|_| u64::from(end.offset) < file_bytes);
+        let head = head.filter(|_| u64::from(written.pages.offset) < file_bytes);
         let Head { file: head, parity } = match head {
             Some(head) => head,
             None => self.next_head()?,
         };
         let start = self.end();
-        let end = u32::try_from(start.offset as usize + records.len())
-            .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
+        let end = end_after(start, &records)?;
         let parts = records.seal_in_parts(self.salt, start);
         let offset = start.offset.into();
         let mut appends = parity.lock_appends();
@@ -200,17 +198,18 @@ impl Log {
             None => head.write_parts(parts, offset),
         };
         self.note_failure(written.map_err(Error::from))?;
-        let mut tail = self.tail.lock();
-        tail.end.offset = end;
-        update(Arc::make_mut(&mut tail.note), LogPosition { offset: end, ..start });
+        self.tail.lock().written.pages = end;
         Ok(start)
     }
 
-    /// Starts a file if the last is of an older format, so that the version which wrote that refuses the folder
-    /// even without the mark. A full disk must still open, and gets one with its next write.
+    /// Starts a file unless the last is of this format, so that earlier versions refuse the folder.
+    /// A full disk must still open, and gets one with its next write.
     pub(crate) fn leave_older_format(&self) -> Result<()> {
-        let Some(last) = self.file(self.end().file) else { return Ok(()) };
-        if Header::read(&self.folder, &last)?.is_some_and(|header| header.format < FORMAT) {
+        let is_older = match self.file(self.end().file) {
+            Some(last) => Header::read(&self.folder, &last)?.is_some_and(|it| it.format < FORMAT),
+            None => true,
+        };
+        if is_older {
             match self.create_head() {
                 Err(Error::Full) => self.folder.remove(Name::Log(self.end().file + 1))?,
                 created => drop(created?),
@@ -243,8 +242,7 @@ impl Log {
     fn create_head(&self) -> Result<Head> {
         self.make_mark()?;
         let before = self.end();
-        let exhausted = || Error::Io("the log has run out of file numbers".into());
-        let number = before.file.checked_add(1).ok_or_else(exhausted)?;
+        let number = next_number(before)?;
         let file = self.folder.create(Name::Log(number))?;
         let header = self.header(before);
         let parity = HeadParity::create(&self.folder, Name::Log(number), &header.encode())?;
@@ -252,107 +250,11 @@ impl Log {
         self.folder.sync()?;
         self.files.write().insert(number, file.clone());
         let head = Head { file, parity: Arc::new(parity) };
+        let _mark = self.mark.lock();
         let mut tail = self.tail.lock();
         tail.head = Some(head.clone());
-        tail.end = LogPosition { file: number, offset: HEADER_BYTES };
+        tail.written.pages = LogPosition { file: number, offset: HEADER_BYTES };
         Ok(head)
-    }
-
-    /// Replaces the mark of an earlier opening by one at the end of the log, unless that is done.
-    /// No crash leaves the store without either.
-    pub(crate) fn make_mark(&self) -> Result<()> {
-        let mut mark = self.mark.lock();
-        if mark.is_none() {
-            self.folder.remove_stray_parity()?;
-            self.folder.report_mended_mark()?;
-            self.protect_last_file()?;
-            let draft = self.draft_mark()?;
-            self.name_mark(&draft)?;
-            *mark = Some(draft);
-        }
-        Ok(())
-    }
-
-    /// Moves the mark to the end of a log that has just been opened. A full disk has no room for a new
-    /// one, so the old one is written over. Returns false on a file system that needs room even for that.
-    pub(crate) fn move_mark(&self) -> Result<bool> {
-        let moved = match self.make_mark() {
-            Err(Error::Full) => {
-                let (header, note) = self.durable_mark();
-                MarkFile::overwrite(self.folder(), header, &note)
-            }
-            made => made,
-        };
-        match moved {
-            Err(Error::Full) => Ok(false),
-            moved => moved.map(|()| true),
-        }
-    }
-
-    /// Replaces the mark if any of it is damaged, and if there is room. Returns whether it was damaged.
-    pub(crate) fn mend_mark(&self) -> Result<bool> {
-        let mut mark = self.mark.lock();
-        if self.folder.is_mark_sound()? {
-            return Ok(false);
-        }
-        let draft = match self.draft_mark() {
-            Err(Error::Full) => return Ok(true),
-            draft => draft?,
-        };
-        // If this fails, the file that syncs would go on writing to may have no name.
-        self.note_failure(self.name_mark(&draft))?;
-        *mark = Some(draft);
-        Ok(true)
-    }
-
-    fn draft_mark(&self) -> Result<MarkFile> {
-        let (header, note) = self.durable_mark();
-        MarkFile::create(&self.folder, Name::MarkDraft, header, &note)
-    }
-
-    fn name_mark(&self, draft: &MarkFile) -> Result<()> {
-        self.folder.rename(Name::MarkDraft, Name::Mark)?;
-        self.tail.lock().mark_bytes = draft.bytes();
-        self.folder.sync()
-    }
-
-    /// Makes every append that has returned durable. Appends and reads go on meanwhile.
-    pub(crate) fn sync(&self) -> Result<()> {
-        let mut mark = self.mark.lock();
-        let Tail { head, end, durable, .. } = self.healthy_tail()?;
-        let (Some(head), Some(mark)) = (head, &mut *mark) else { return Ok(()) };
-        if durable >= end {
-            return Ok(());
-        }
-        let Tail { end, note, .. } = self.sync_head(&head)?;
-        let mut tail = self.tail.lock();
-        tail.durable = end;
-        tail.durable_note = note.clone();
-        tail.mark_bytes = tail.mark_bytes.max(mark_bytes(&note));
-        drop(tail);
-        let mut advanced = mark.advance(self.header(end), &note);
-        // The kernel reads a sector before it writes a part of it.
-        if advanced.is_err() && mark.is_unreadable() {
-            advanced = self.draft_mark().and_then(|draft| {
-                *mark = draft;
-                self.name_mark(mark)
-            });
-        }
-        self.note_failure(advanced)
-    }
-
-    /// Makes the head and its parity durable, and returns the tail as it was at the end that both have.
-    fn sync_head(&self, head: &Head) -> Result<Tail> {
-        let mut appends = Some(head.parity.lock_appends());
-        let tail = self.healthy_tail()?;
-        let mut protected = Ok(());
-        let synced = head.file.sync_beside(&mut || {
-            if let Some(appends) = appends.take() {
-                protected = head.parity.sync(appends);
-            }
-        });
-        self.note_failure(synced.map_err(Error::from).and(protected))?;
-        Ok(tail)
     }
 
     /// Writes the parity of the head's last stripe again. On a chain that stands still, nothing else would replace it
@@ -362,10 +264,10 @@ impl Log {
         let Some(head) = self.healthy_tail()?.head else { return Ok(()) };
         let appends = head.parity.lock_appends();
         // The sync that a later write waits for will do it.
-        if self.durable() < self.end() { Ok(()) } else { head.parity.sync(appends) }
+        if self.durable().pages < self.end() { Ok(()) } else { head.parity.sync(appends) }
     }
 
-    fn healthy_tail(&self) -> Result<Tail> {
+    pub(super) fn healthy_tail(&self) -> Result<Tail> {
         let tail = self.tail.lock().clone();
         match tail.failure {
             Some(error) => Err(error),
@@ -373,7 +275,7 @@ impl Log {
         }
     }
 
-    fn note_failure<T>(&self, result: Result<T>) -> Result<T> {
+    pub(super) fn note_failure<T>(&self, result: Result<T>) -> Result<T> {
         result.inspect_err(|error| self.tail.lock().failure = Some(error.clone()))
     }
 
@@ -393,10 +295,6 @@ impl Log {
         // Closing a large file frees its blocks, which readers should not wait for.
         drop(file);
         Ok(())
-    }
-
-    pub(super) fn replace_file(&self, number: u32, file: Arc<dyn File>) {
-        self.files.write().insert(number, file);
     }
 
     /// Whether the file that `record` was written to has not been removed.
@@ -434,50 +332,18 @@ impl Log {
         Err(error)
     }
 
-    /// Shows `visit` each record that can be read in the file with this `number`. If the device fails for a moment,
-    /// it begins again.
-    pub(crate) fn for_each_record(
-        &self,
-        number: u32,
-        mut visit: impl FnMut(Location, RecordKind, &[u8]),
-    ) -> Result<()> {
-        let Some(file) = self.file(number) else { return Ok(()) };
-        let start = LogPosition { file: number, offset: HEADER_BYTES };
-        self.folder.read_until_sure(|| {
-            let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
-            let mut scanner = Scanner::new(&self.folder, &file, self.salt, start, size);
-            while let Some(found) = scanner.next()? {
-                if let Found::Record(location, kind, body) = found {
-                    visit(location, kind, body);
-                }
-            }
-            Ok(())
-        })
+    /// Whether a record is intact in the file that has its name now, which may have been put back or replaced.
+    pub(crate) fn is_intact(&self, record: Location) -> Result<bool> {
+        let Some(file) = self.folder.open(Name::Log(record.start.file))? else { return Ok(false) };
+        let mut bytes = vec![0; record.bytes() as usize];
+        let read = self.folder.read(&file, &mut bytes, record.start.offset.into());
+        Ok(unless_damaged(read)?.is_some()
+            && self.folder.open_record(&file, self.salt, record.start, &mut bytes)?.is_some())
     }
 
     /// Where reads have met damage since this was last called.
     pub(crate) fn take_suspects(&self) -> BTreeSet<LogPosition> {
         std::mem::take(&mut self.suspects.lock())
-    }
-
-    /// Notes that the folder has a snapshot, so that it is damage if there is none later.
-    pub(crate) fn note_snapshot(&self) {
-        self.has_had_snapshot.store(true, Relaxed);
-    }
-
-    /// Whether that has been done.
-    pub(crate) fn has_had_snapshot(&self) -> bool {
-        self.has_had_snapshot.load(Relaxed)
-    }
-
-    /// Asks the writer for a snapshot, since an opening would meet damage in the last or after it.
-    pub(crate) fn report_damage_in_replay(&self) {
-        self.has_damage_in_replay.store(true, Relaxed);
-    }
-
-    /// Whether that has been done since this was last called.
-    pub(crate) fn take_damage_in_replay(&self) -> bool {
-        self.has_damage_in_replay.swap(false, Relaxed)
     }
 
     /// Tells the scrub where the log ended at a base that is kept under a heal, if the index no longer has that.
@@ -516,8 +382,8 @@ impl Log {
         }
         let files = files.into_iter().map(|(number, file)| (number, Arc::new(file) as _));
         let start = LogPosition::default();
-        let note = Note::new(start, None);
-        Self::new(self.folder.clone(), Box::new(()), files.collect(), self.header(start), note)
+        let identity = self.header(start);
+        Self::new(self.folder.clone(), Box::new(()), files.collect(), identity, Ends::default(), start)
     }
 }
 

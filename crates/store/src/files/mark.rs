@@ -1,222 +1,127 @@
-//! The mark: a small file that says how far the log has been synced.
+//! The mark: where the last manifest ends that has been synced. It only moves forward.
 //!
-//! It is written in place, so it has four copies of its header. Each sync writes two that do not lie
-//! side by side, and the next sync the other two. A power cut can tear only those of a sync that has
-//! not returned, and one stretch of damage that leaves two copies leaves one of the newest.
-//! After them comes the [note](super::note), which says what a repair needs of the last final commit.
-//!
-//! All of that fits one sector. Without the mark a torn write would pass for damage, so it has a mirror, which is read
-//! if too few of its own copies can be.
+//! It is two files, which are written in place. So each has four copies of one header. A sync writes two that do not
+//! lie side by side, and the next sync the other two. A power cut can tear only those of a sync that has not returned.
 
 use std::sync::Arc;
 
-use tracing::warn;
-
 use super::device::OnDevice;
-use super::folder::{Folder, Name};
+use super::folder::{Folder, Name, Side};
 use super::header::{HEADER_BYTES, Header};
-use super::note::Note;
-use super::parity::{count_mended, open_mirror};
-use super::system::File;
+use super::record::LogPosition;
+use super::system::{File, sync_together};
 use crate::{Error, Result};
 
 const COPIES: usize = 4;
+const FILE_BYTES: usize = COPIES * HEADER_BYTES as usize;
 
-/// Where the note starts.
-const NOTE_OFFSET: usize = COPIES * HEADER_BYTES as usize;
-
-/// No more is read of a mark. Its note has one header, which is far smaller even with a root source's JSON.
-const MAX_BYTES: u64 = 64 << 20;
-
-/// The size of a mark that has `note`, with its mirror.
-pub(super) fn mark_bytes(note: &Note) -> u64 {
-    2 * (NOTE_OFFSET + note.bytes()) as u64
-}
-
-/// The bytes of a mark at the position of `header`.
-pub(super) fn new_mark(header: Header, note: &Note) -> Vec<u8> {
-    [header.encode().repeat(COPIES), note.seal(header.salt)].concat()
-}
+/// The size of both files.
+pub(crate) const MARK_BYTES: u64 = 2 * FILE_BYTES as u64;
 
 /// A mark that is being written to.
-pub(super) struct MarkFile {
-    file: Arc<dyn File>,
-    /// There is none if the disk was full.
-    mirror: Option<Arc<dyn File>>,
+pub(super) struct Mark {
+    files: Vec<Arc<dyn File>>,
     /// The first of the two copies that are written next.
     next: usize,
-    /// The note that it has.
-    note: Note,
 }
 
-impl MarkFile {
-    /// Makes one whose bytes are durable.
-    pub(super) fn create(folder: &Folder, name: Name, header: Header, note: &Note) -> Result<Self> {
-        let file = folder.create(name)?;
-        let bytes = new_mark(header, note);
-        file.write_at(&bytes, 0)?;
-        file.sync()?;
-        let mirror = folder.create_mirror(name, &bytes)?;
-        Ok(Self { file, mirror, next: 0, note: note.clone() })
+impl Mark {
+    /// Durably makes one at the position of `header`. No crash leaves the store without either this or the last.
+    pub(super) fn create(folder: &Folder, header: Header) -> Result<Self> {
+        let files = Side::BOTH.iter().map(|side| folder.write_mark(Name::Mark(*side), header));
+        Ok(Self { files: files.collect::<Result<_>>()?, next: 0 })
     }
 
-    /// Its size, until a longer note is written.
-    pub(super) fn bytes(&self) -> u64 {
-        mark_bytes(&self.note)
+    /// The same in the files of an earlier opening, which takes no room on most file systems.
+    pub(super) fn overwrite(folder: &Folder, header: Header) -> Result<Self> {
+        let mut mark = Self { files: Vec::new(), next: 0 };
+        for side in Side::BOTH {
+            mark.files.extend(folder.open_to_overwrite(Name::Mark(side))?);
+        }
+        if mark.files.is_empty() {
+            return Err(Error::Full);
+        }
+        (0..COPIES / 2).try_for_each(|_| mark.advance(header))?;
+        Ok(mark)
+    }
+
+    /// Durably moves it on to the position of `header`.
+    pub(super) fn advance(&mut self, header: Header) -> Result<()> {
+        for file in &self.files {
+            for copy in [self.next, self.next + 2] {
+                file.write_at(&header.encode(), copy as u64 * u64::from(HEADER_BYTES))?;
+            }
+        }
+        self.next = 1 - self.next;
+        sync_together(&self.files[1..], &mut || Ok(self.files[0].sync()?))
     }
 
     pub(super) fn is_unreadable(&self) -> bool {
-        self.files().any(|file| {
-            file.size().and_then(|size| file.read_at(&mut vec![0; size as usize], 0)).is_err()
-        })
-    }
-
-    fn files(&self) -> impl Iterator<Item = &Arc<dyn File>> {
-        std::iter::once(&self.file).chain(&self.mirror)
-    }
-
-    fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        Ok(self.files().try_for_each(|file| file.write_at(bytes, offset))?)
-    }
-
-    /// Durably moves the mark of an earlier opening, if there is one, to the position of `header`.
-    pub(super) fn overwrite(folder: &Folder, header: Header, note: &Note) -> Result<()> {
-        let Some(file) = folder.open_to_overwrite(Name::Mark)? else { return Ok(()) };
-        let mirror = folder.open_mirror_to_overwrite(Name::Mark)?;
-        let mut mark = Self { file, mirror, next: 0, note: note.clone() };
-        // The copies must not pass a final commit without the note. Otherwise it is left alone, since
-        // a write that fails may tear it.
-        if folder.note()?.is_none_or(|old| old.final_end() != note.final_end()) {
-            mark.write_at(&note.seal(header.salt), NOTE_OFFSET as u64)?;
-        }
-        (0..COPIES / 2).try_for_each(|_| mark.advance(header, note))
-    }
-
-    /// Durably moves it on to the position of `header`, up to which `note` is true.
-    pub(super) fn advance(&mut self, header: Header, note: &Note) -> Result<()> {
-        if *note != self.note {
-            self.write_at(&note.seal(header.salt), NOTE_OFFSET as u64)?;
-            self.note = note.clone();
-        }
-        for copy in [self.next, self.next + 2] {
-            self.write_at(&header.encode(), copy as u64 * u64::from(HEADER_BYTES))?;
-        }
-        self.next = 1 - self.next;
-        let Some(mirror) = &self.mirror else { return Ok(self.file.sync()?) };
-        let mut mirrored = Ok(());
-        self.file.sync_beside(&mut || mirrored = mirror.sync())?;
-        Ok(mirrored?)
+        self.files.iter().any(|file| file.read_at(&mut [0; FILE_BYTES], 0).is_err())
     }
 }
 
 impl Folder {
-    /// What can be read of the mark now.
-    pub(super) fn mark_copies(&self) -> Result<MarkCopies> {
-        self.open(Name::Mark)?.map_or(Ok(MarkCopies::default()), |it| MarkCopies::read(self, &it))
+    /// Durably replaces the file `name` by one of a mark.
+    pub(crate) fn write_mark(&self, name: Name, header: Header) -> Result<Arc<dyn File>> {
+        self.replace(name, &header.encode().repeat(COPIES))
     }
 
-    /// Whether the device has all of the mark, and of its mirror if it has one.
-    pub(super) fn is_mark_sound(&self) -> Result<bool> {
-        let Some(file) = self.open(Name::Mark)? else { return Ok(false) };
-        let is_sound = |file| Ok(MarkCopies::read_own(self, &OnDevice::of(file))?.are_all());
-        Ok(is_sound(&file)?
-            && open_mirror(&*file)?.as_ref().map_or(Ok::<_, Error>(true), is_sound)?)
+    /// The copies in the file `name` of a mark that are intact.
+    pub(crate) fn mark_copies(&self, name: Name) -> Result<Vec<Header>> {
+        self.open(name)?.map_or(Ok(Vec::new()), |file| self.copies_in(&file))
     }
 
-    /// Counts and logs it if an opening has had to go by the mirror.
-    pub(super) fn report_mended_mark(&self) -> Result<()> {
-        if let Some(file) = self.open(Name::Mark)?
-            && !MarkCopies::read_own(self, &file)?.are_enough()
-            && MarkCopies::read(self, &file)?.are_enough()
-        {
-            count_mended();
-            warn!(
-                "the store's file `mark` has a bad sector; its second copy is sound, and nothing is lost"
-            );
-        }
-        Ok(())
+    pub(super) fn copies_in(&self, file: &Arc<dyn File>) -> Result<Vec<Header>> {
+        let mut bytes = vec![0; file.size()?.min(FILE_BYTES as u64) as usize];
+        self.read_or_zeros(file, &mut bytes, 0)?;
+        bytes.as_chunks().0.iter().filter_map(|copy| Header::decode(copy).transpose()).collect()
     }
 
-    /// The note that the mark has now, if that and enough of its copies can be read.
-    pub(super) fn note(&self) -> Result<Option<Note>> {
-        let mark = self.mark_copies()?;
-        Ok(mark.note().filter(|_| mark.are_enough()))
-    }
-
-    /// Makes reads of the mark show what the device has, after a kill or a failed attempt to move it.
-    pub(crate) fn forget_unsynced_mark(&self) -> Result<()> {
-        let Some(file) = self.open(Name::Mark)? else { return Ok(()) };
-        match file.sync().map_err(Error::from) {
-            Ok(()) | Err(Error::Full) => Ok(file.drop_cache()?),
-            Err(error) => Err(error),
-        }
-    }
-}
-
-/// The copies in a mark that are intact.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub(crate) struct MarkCopies {
-    headers: Vec<Header>,
-    /// The bytes after them, which start with the note.
-    rest: Vec<u8>,
-}
-
-impl MarkCopies {
-    /// Those of the mark `file`, or else those of its mirror.
-    pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Self> {
-        let own = Self::read_own(folder, file)?;
-        if !own.are_enough()
-            && let Some(mirror) = open_mirror(&**file)?
-        {
-            let mirrored = Self::read_own(folder, &OnDevice::of(&mirror))?;
-            if mirrored.are_enough() {
-                return Ok(mirrored);
+    /// Those of the mark's files of which the device lacks anything, for the store that has `salt`.
+    pub(super) fn damaged_marks(&self, salt: u64) -> Result<Vec<Name>> {
+        let mut damaged = Vec::new();
+        for name in Side::BOTH.map(Name::Mark) {
+            let copies = self.open(name)?.map(|file| self.copies_in(&OnDevice::of(&file)));
+            let copies = copies.transpose()?.unwrap_or_default();
+            if copies.iter().filter(|copy| copy.salt == salt).count() < COPIES {
+                damaged.push(name);
             }
         }
-        Ok(own)
+        Ok(damaged)
+    }
+}
+
+/// The positions that can be read in each file of the mark.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Marks([Vec<LogPosition>; 2]);
+
+impl Marks {
+    pub(crate) fn read(folder: &Folder, salt: u64) -> Result<Self> {
+        let mut marks = Self::default();
+        for (positions, side) in marks.0.iter_mut().zip(Side::BOTH) {
+            let copies = folder.mark_copies(Name::Mark(side))?.into_iter();
+            positions.extend(copies.filter(|copy| copy.salt == salt).map(|copy| copy.position));
+        }
+        Ok(marks)
     }
 
-    fn read_own(folder: &Folder, file: &Arc<dyn File>) -> Result<Self> {
-        let mut bytes = vec![0; file.size()?.min(MAX_BYTES) as usize];
-        folder.read_or_zeros(file, &mut bytes, 0)?;
-        let rest = bytes.split_off(NOTE_OFFSET.min(bytes.len()));
-        let copies = bytes.as_chunks().0.iter().filter_map(|copy| Header::decode(copy).transpose());
-        Ok(Self { headers: copies.collect::<Result<_>>()?, rest })
+    pub(crate) fn newest(&self) -> LogPosition {
+        self.0.iter().flatten().copied().max().unwrap_or_default()
     }
 
-    pub(crate) fn retain(&mut self, keep: impl Fn(&Header) -> bool) {
-        self.headers.retain(keep);
-    }
-
-    pub(crate) fn newest(&self) -> Option<Header> {
-        self.headers.iter().copied().max_by_key(|header| header.position)
-    }
-
-    /// The note after them, if it is intact.
-    pub(crate) fn note(&self) -> Option<Note> {
-        Note::open(self.newest()?.salt, &self.rest)
-    }
-
-    /// Whether one of them must be from the last sync that has returned. Two places of damage can take both of its copies.
+    /// Whether one of them must be from the last sync that has returned.
     pub(crate) fn has_last_sync(&self) -> bool {
-        self.headers.len() > COPIES / 2
+        self.0.iter().any(|positions| positions.len() > COPIES / 2)
     }
 
-    /// Whether the newest of them covers every sync that has returned, after a power cut or one stretch of damage.
-    pub(crate) fn are_enough(&self) -> bool {
-        self.headers.len() >= COPIES / 2
+    /// Whether more is lost than a torn write explains.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.0.iter().all(|positions| positions.len() < COPIES / 2)
     }
 
-    /// Whether nothing of the mark is damaged.
-    pub(super) fn are_all(&self) -> bool {
-        self.headers.len() == COPIES && self.note().is_some()
-    }
-
-    /// A file that has just these, and the note.
-    pub(super) fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::from_iter(self.headers.iter().flat_map(Header::encode));
-        bytes.resize(NOTE_OFFSET, 0);
-        bytes.extend(&self.rest);
-        bytes
+    /// Whether every file that can be read has got to `end`, so that the loss of one cannot take the store back.
+    pub(crate) fn agree_on(&self, end: LogPosition) -> bool {
+        self.newest() == end && self.0.iter().all(|it| it.is_empty() || it.contains(&end))
     }
 }

@@ -37,7 +37,7 @@ pub fn is_store_folder(dir: &Path) -> Result<bool> {
         let Ok(file) = entry.metadata() else { continue };
         match entry.file_name().to_str().and_then(parse).filter(|_| file.is_file()) {
             Some(_) if has_magic(&entry.path()) => return Ok(true),
-            Some(Name::Mark | Name::MarkDraft) => has_mark = true,
+            Some(Name::Mark(_) | Name::ReleasedMark | Name::MarkDraft) => has_mark = true,
             _ if file.is_file() && file.len() == 0 => {}
             Some(_) => has_data = true,
             // The folder may be the top of a disk of its own.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use alloy_primitives::keccak256;
 
 use super::device::OnDevice;
-use super::folder::{Folder, Name};
+use super::folder::{Folder, Name, Side};
 use super::system::{File, SECTOR_BYTES};
 use crate::Result;
 
@@ -44,9 +44,6 @@ impl Folder {
     /// A probe of its device, unless nothing there can be written or read. A new file is best: it lies on no bad
     /// sector, and its cache is nobody's only sound copy.
     pub(super) fn probe(&self) -> Result<Option<Probe>> {
-        if let Some(underlying) = &self.underlying {
-            return underlying.probe();
-        }
         if !self.is_read_only
             && let Ok(probe) = self.write_probe()
         {
@@ -66,7 +63,7 @@ impl Folder {
 
     fn find_probe(&self) -> Result<Option<Probe>> {
         let logs = self.log_numbers()?.into_iter().map(Name::Log);
-        for name in [Name::Snapshot].into_iter().chain(logs) {
+        for name in logs.chain(self.index_numbers()?.into_iter().map(|it| Name::Index(it, Side::A))) {
             let Some(file) = self.open(name)? else { continue };
             let size = file.size()?;
             if size <= SECTOR_BYTES as u64 {

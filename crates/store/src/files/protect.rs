@@ -146,50 +146,31 @@ fn for_each_chunk(
 }
 
 impl Log {
-    /// Finishes the parity of the file in which a log ends that has just been opened. After a crash that file may have
-    /// whole writes which no sync has protected, and which are about to be relied on.
-    pub(super) fn protect_last_file(&self) -> Result<()> {
+    /// Finishes the parity of the file in which a log ends that has just been opened, as a crash has left that open.
+    pub(crate) fn protect_last_file(&self) -> Result<()> {
         let end = self.end();
         let Some(file) = self.file(end.file) else { return Ok(()) };
         let folder = self.folder();
         folder.read_until_sure(|| {
-            // An older format must get no new file before its mark has been renewed.
             if Header::read(folder, &file)?.is_none_or(|header| !header.has_parity()) {
                 return Ok(());
             }
-            // Writes that are being rolled back are read by every opening until the mark has moved.
-            let marked = folder.mark_copies()?.newest().map_or(end, |mark| mark.position);
-            let last = end.max(marked).min(LogPosition { offset: u32::MAX, ..end });
-            let len = file.size()?.min(last.offset.into());
-            folder.protect(RecordFile {
-                name: Name::Log(end.file),
-                file: &file,
-                salt: self.salt(),
-                len,
-            })
+            let len = file.size()?.min(end.offset.into());
+            folder.protect(RecordFile { name: Name::Log(end.file), file: &file, salt: self.salt(), len })
         })
     }
 
     /// The files that should have parity and will not grow again, newest first.
-    fn ended_files(&self) -> Result<Vec<(Name, Arc<dyn File>)>> {
-        let mut files = Vec::new();
-        for name in [Name::Snapshot, Name::BaseSnapshot] {
-            if let Some(file) = self.folder().open(name)?
-                && file.size()? > 0
-            {
-                files.push((name, file));
-            }
-        }
+    fn ended_files(&self) -> Vec<(Name, Arc<dyn File>)> {
         let logs = self.files();
         let ended = logs.range(..self.first_open_file()).rev();
-        files.extend(ended.map(|(number, file)| (Name::Log(*number), file.clone())));
-        Ok(files)
+        ended.map(|(number, file)| (Name::Log(*number), file.clone())).collect()
     }
 
     /// The ended files whose parity is missing or unfinished. It reads one entry for each file.
     pub(crate) fn files_without_parity(&self) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        for (name, file) in self.ended_files()? {
+        for (name, file) in self.ended_files() {
             if self.folder().protected_bytes(&file)?.is_none()
                 && !self.is_head_of_another(name, &file)?
             {
@@ -211,7 +192,7 @@ impl Log {
     /// The ended files that have parity, and do not agree with it on the device. It reads all of both.
     pub(crate) fn files_unlike_parity(&self, go_on: &dyn Fn() -> bool) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        for (name, file) in self.ended_files()? {
+        for (name, file) in self.ended_files() {
             if !self.folder().agrees_with_parity(&file, go_on)?
                 && self.folder().protected_bytes(&file)?.is_some()
             {

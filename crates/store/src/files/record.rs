@@ -1,4 +1,4 @@
-//! Records: the checksummed units that the log and the snapshot are made of.
+//! Records: the checksummed units that the logs are made of.
 //!
 //! A record is a frame of 16 bytes, a byte for its kind, and a body. The frame has the record's
 //! length, a check of that length, and a checksum of the rest. Both depend on the store's salt and
@@ -9,12 +9,13 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use alloy_rlp::{RlpDecodable, RlpEncodable};
 use twox_hash::XxHash3_64;
 
 pub(super) const FRAME_BYTES: usize = 16;
 
 /// A place in the log. Later places are greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, RlpEncodable, RlpDecodable)]
 pub(crate) struct LogPosition {
     pub file: u32,
     pub offset: u32,
@@ -29,7 +30,7 @@ impl LogPosition {
         Self { file: (word >> 32) as u32, offset: word as u32 }
     }
 
-    /// The place `bytes` further on. Only a snapshot has over 4 GiB, and there `file` counts those.
+    /// The place `bytes` further on. Only a released format's snapshot has over 4 GiB, and there `file` counts those.
     pub(crate) fn after(self, bytes: u64) -> Self {
         Self::from_word(self.to_word() + bytes)
     }
@@ -77,27 +78,23 @@ pub(crate) enum RecordKind {
     Page = 1,
     /// All changes to a page since it was written.
     Delta,
-    /// That a path of a tree has no leaves.
+    /// In formats 10 to 12, that a path of a tree has no leaves.
     Clear,
     /// A contract's code.
     Code,
-    /// The end of a write, and the state of the store after it.
+    /// In formats 10 to 12, the end of a write, and where a snapshot has some pages and some code.
     Commit,
-    /// In a snapshot, where some pages are.
     PageLocations,
-    /// In a snapshot, where some code is.
     CodeLocations,
-    /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
+    /// A copy of a page, or of a delta, that only earlier versions read.
     HeldPage,
     HeldDelta,
     /// In format 10, which of the records before it are live.
     Inventory,
-    /// In a snapshot, where some small codes are.
+    /// In formats 10 to 12, where a snapshot has some small codes.
     SmallCodeLocations,
-    /// In the mark, what is known of the last final commit.
-    Note,
     /// Nothing. It keeps two things that stand in for each other out of one sector.
-    Padding,
+    Padding = 13,
     /// In the block log, a signed header and its block.
     Block,
     /// The same, for a validator's block whose root has not been compared.
@@ -108,8 +105,12 @@ pub(crate) enum RecordKind {
     Undo,
     /// In the proof log, a download's pivots, and the blocks and trie nodes that are new.
     Proofs,
-    /// All deletions up to some position. Only a replay without a snapshot needs it.
+    /// In formats 11 and 12, where each file has its last live record.
     Deletions = 32,
+    /// In the index log, what some cells, codes and debts are now.
+    Entries,
+    /// In the index log, the end of a write, and where the store stands after it.
+    Manifest,
 }
 
 impl RecordKind {
@@ -127,7 +128,6 @@ impl RecordKind {
             HeldDelta,
             Inventory,
             SmallCodeLocations,
-            Note,
             Padding,
             Block,
             UncheckedBlock,
@@ -135,6 +135,8 @@ impl RecordKind {
             Undo,
             Proofs,
             Deletions,
+            Entries,
+            Manifest,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }

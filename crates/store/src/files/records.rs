@@ -100,22 +100,6 @@ impl Part {
         bytes
     }
 
-    /// The whole records `within` it.
-    fn slice(&self, within: Range<usize>) -> Self {
-        match &self.0 {
-            Bytes::Own(bytes) => bytes[within].to_vec().into(),
-            Bytes::Shared { buffer, at, frames } => {
-                let before = |end| frames.partition_point(|(offset, _)| *offset < end);
-                let frames = frames[before(within.start)..before(within.end)].iter();
-                Self(Bytes::Shared {
-                    buffer: buffer.clone(),
-                    at: at.start + within.start..at.start + within.end,
-                    frames: frames.map(|(offset, frame)| (offset - within.start, *frame)).collect(),
-                })
-            }
-        }
-    }
-
     fn seal(&mut self, salt: u64, start: LogPosition) {
         match &mut self.0 {
             Bytes::Own(bytes) => {
@@ -199,30 +183,6 @@ impl Records {
 
     fn into_parts(self) -> impl Iterator<Item = Part> {
         self.earlier.into_iter().chain([self.last.into()])
-    }
-
-    /// Puts bytes before the bodies of some records, which must ascend. All that follows moves on by as much.
-    pub(crate) fn prepend(&mut self, additions: &[(Range<usize>, Vec<u8>)]) {
-        let mut additions = additions.iter().peekable();
-        let mut start = 0;
-        let mut payload = Vec::new();
-        for part in std::mem::take(self).into_parts() {
-            let end = start + part.len();
-            let mut taken = 0;
-            while let Some((record, bytes)) = additions.next_if(|(record, _)| record.start < end) {
-                self.push_part(part.slice(taken..record.start - start));
-                taken = record.end - start;
-                payload.resize(record.len() - FRAME_BYTES, 0);
-                part.copy_to(record.start - start + FRAME_BYTES, &mut payload);
-                self.reserve(record.len() + bytes.len());
-                self.push(RecordKind::from_byte(payload[0]).expect("it is a record"), |out| {
-                    out.extend_from_slice(bytes);
-                    out.extend_from_slice(&payload[1..]);
-                });
-            }
-            self.push_part(if taken == 0 { part } else { part.slice(taken..part.len()) });
-            start = end;
-        }
     }
 
     /// Adds at least so many bytes that say nothing.

@@ -106,19 +106,6 @@ impl Folder {
         Ok(())
     }
 
-    /// How many of the first `len` bytes of one of its files are in sectors that can be read.
-    pub(crate) fn readable_bytes(&self, file: &Arc<dyn File>, len: u64) -> Result<u64> {
-        let mut sector = [0; SECTOR_BYTES];
-        let mut bytes = 0;
-        for offset in (0..len).step_by(SECTOR_BYTES) {
-            let sector = &mut sector[..(len - offset).min(SECTOR_BYTES as u64) as usize];
-            if unless_damaged(self.read(file, sector, offset))?.is_some() {
-                bytes += sector.len() as u64;
-            }
-        }
-        Ok(bytes)
-    }
-
     /// The offset and length of each read of up to a sector of `file` that has failed in the present attempt of
     /// [`Self::read_until_sure`].
     pub(crate) fn failed_sectors(&self, file: &Arc<dyn File>) -> Vec<(u64, usize)> {

@@ -42,7 +42,6 @@ pub(crate) struct Scanner<'a> {
     end: u64,
     window: Vec<u8>,
     window_start: u64,
-    mends: bool,
 }
 
 impl<'a> Scanner<'a> {
@@ -66,13 +65,7 @@ impl<'a> Scanner<'a> {
             end,
             window: Vec::new(),
             window_start: at,
-            mends: true,
         }
-    }
-
-    /// Has it ask parity about wrong bytes only if it `mends`. A torn write is no bad sector.
-    pub(crate) fn mending(self, mends: bool) -> Self {
-        Self { mends, ..self }
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
@@ -126,7 +119,7 @@ impl<'a> Scanner<'a> {
     /// Whether parity has made the next `len` bytes of the window `sound`.
     fn mend_here(&mut self, len: usize, is_sound: impl FnOnce(&[u8]) -> bool) -> Result<bool> {
         let first = (self.at - self.window_start) as usize;
-        if !self.mends || first + len > self.window.len() {
+        if first + len > self.window.len() {
             return Ok(false);
         }
         let window = (&mut self.window[..], self.window_start);

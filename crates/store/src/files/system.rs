@@ -140,6 +140,17 @@ pub trait File: Send + Sync {
     }
 }
 
+/// Syncs `files` while this thread does `work`, so that all the waits overlap.
+pub(super) fn sync_together(
+    files: &[Arc<dyn File>],
+    work: &mut dyn FnMut() -> crate::Result<()>,
+) -> crate::Result<()> {
+    let Some((first, others)) = files.split_first() else { return work() };
+    let mut done = Ok(());
+    first.sync_beside(&mut || done = sync_together(others, work))?;
+    done
+}
+
 /// What an append does with the page cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cache {

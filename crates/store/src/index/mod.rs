@@ -17,7 +17,7 @@ mod walk;
 
 pub(crate) use self::cell::Cell;
 pub(crate) use self::history::{Children, Version};
-pub(crate) use self::rehash::{Without, hashes_match, prune, rehash};
+pub(crate) use self::rehash::{hashes_match, rehash, thin_branches};
 pub(crate) use self::rewind::{Earlier, Rewind, Subtree};
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, fold_pages, pages_under};

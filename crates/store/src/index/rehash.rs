@@ -1,12 +1,10 @@
 //! Computing the hashes of all branches from those of the pages. No branch is kept on disk, so
 //! this is done whenever a store is opened.
 
-use alloy_primitives::B256;
-use alloy_primitives::map::HashMap;
-use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
+use larkspur_trie::{NodeRef, Path, Tree, encode_branch, encode_extension};
 
-use super::cell::{BranchId, Cell};
-use super::trees::{Index, Undo};
+use super::cell::Cell;
+use super::trees::Index;
 use crate::{Error, Result};
 
 /// The node that starts at a cell, and the trie branch that it is or extends to, if any.
@@ -74,98 +72,26 @@ fn join(path: Path, children: &[Option<Top>; 16]) -> Option<Top> {
     Some(Top { node, branch: below.or(Some((path, node))) })
 }
 
-/// A branch would be left with a single page, which no writer does.
-#[derive(Clone, Copy)]
-struct Lone;
-
-/// Works out the roots that a tree would have without some of its pages.
-pub(crate) struct Without<'a> {
-    index: &'a Index,
-    tree: Tree,
-    /// The branches with all of their pages.
-    whole: HashMap<BranchId, Result<Option<Top>, Lone>>,
-    /// How many branches it has hashed so far.
-    pub hashes: usize,
+/// After pages have been lost: the highest branches that have under two pages left, each with how many. Those have to
+/// be replaced by their page, or emptied, before anything is hashed.
+pub(crate) fn thin_branches(index: &Index) -> Vec<(Tree, Path, usize)> {
+    let mut thin = Vec::new();
+    for (tree, root) in index.trees(Tree::Accounts) {
+        count_pages(index, (tree, Path::ROOT), root, &mut thin);
+    }
+    thin
 }
 
-impl<'a> Without<'a> {
-    pub(crate) fn new(index: &'a Index, tree: Tree) -> Self {
-        Self { index, tree, whole: HashMap::default(), hashes: 0 }
-    }
-
-    /// The root without these pages, which ascend. Nothing, if no writer would have left the rest as they are.
-    pub(crate) fn root(&mut self, pages: &[Path]) -> Option<B256> {
-        let top = self.hash(self.index.root(self.tree), Path::ROOT, pages).ok()?;
-        Some(top.map_or(EMPTY_ROOT, |top| top.node.hash()))
-    }
-
-    fn hash(&mut self, cell: Cell, path: Path, pages: &[Path]) -> Result<Option<Top>, Lone> {
-        let Cell::Branch { id, .. } = cell else {
-            return Ok(cell
-                .node()
-                .filter(|_| pages.is_empty())
-                .map(|node| Top { node, branch: None }));
-        };
-        if !pages.is_empty() {
-            return self.hash_branch(id, path, pages);
-        }
-        if let Some(top) = self.whole.get(&id) {
-            return *top;
-        }
-        let top = self.hash_branch(id, path, pages);
-        self.whole.insert(id, top);
-        top
-    }
-
-    fn hash_branch(
-        &mut self,
-        id: BranchId,
-        path: Path,
-        mut pages: &[Path],
-    ) -> Result<Option<Top>, Lone> {
-        self.hashes += 1;
-        let mut children = [None; 16];
-        for (nibble, child) in (0..).zip(self.index.cells(id)) {
-            let count = pages.partition_point(|page| page.nibble(path.depth()) == nibble);
-            children[usize::from(nibble)] =
-                self.hash(*child, path.child(nibble), &pages[..count])?;
-            pages = &pages[count..];
-        }
-        if children.iter().all(Option::is_none) {
-            return Ok(None);
-        }
-        join(path, &children).map(Some).ok_or(Lone)
-    }
-}
-
-/// After pages have been lost: removes the branches that have none left, and returns the highest of
-/// those that have only one. That page must be moved up there before anything is hashed.
-pub(crate) fn prune(index: &mut Index) -> Vec<(Tree, Path)> {
-    let mut lone = Vec::new();
-    for (tree, root) in Vec::from_iter(index.trees(Tree::Accounts)) {
-        count_pages(index, (tree, Path::ROOT), root, &mut lone);
-    }
-    lone
-}
-
-fn count_pages(
-    index: &mut Index,
-    (tree, path): (Tree, Path),
-    cell: Cell,
-    lone: &mut Vec<(Tree, Path)>,
-) -> usize {
+fn count_pages(index: &Index, (tree, path): (Tree, Path), cell: Cell, thin: &mut Vec<(Tree, Path, usize)>) -> usize {
     let Cell::Branch { id, .. } = cell else { return usize::from(cell != Cell::Empty) };
+    let thin_before = thin.len();
     let mut pages = 0;
-    let lone_before = lone.len();
-    for nibble in 0..16 {
-        let child = index.cells(id)[usize::from(nibble)];
-        pages += count_pages(index, (tree, path.child(nibble)), child, lone);
+    for (nibble, child) in (0..).zip(index.cells(id)) {
+        pages += count_pages(index, (tree, path.child(nibble)), *child, thin);
     }
-    if pages == 0 {
-        index.set(tree, &path, Cell::Empty, Undo::Replace);
-    } else if pages == 1 {
-        lone.truncate(lone_before);
-        lone.push((tree, path));
+    if pages < 2 {
+        thin.truncate(thin_before);
+        thin.push((tree, path, pages));
     }
     pages
 }

@@ -119,12 +119,6 @@ impl Index {
         cell.stored()
     }
 
-    /// Whether the page at `path` is the one that `stored` is a delta for, if it is a delta.
-    pub(crate) fn has_base_of(&self, tree: Tree, path: &Path, stored: &Stored) -> bool {
-        stored.delta().is_none()
-            || matches!(self.cell(tree, path), Cell::Page { stored: now, .. } if now.base() == stored.base())
-    }
-
     /// Brings the cells on the way to each key into the processor's cache, and with `siblings` the
     /// rest of their branches. Going down to many keys a level at a time, it waits for a dozen loads
     /// from memory at once, where whoever follows one key waits for each in turn.

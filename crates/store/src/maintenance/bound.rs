@@ -56,15 +56,15 @@ pub(super) struct Needs {
     pub write_bytes: u64,
     /// The live records of the files that are being compacted, or of the largest file.
     pub compaction_bytes: u64,
-    /// The rest of the next snapshot.
-    pub snapshot_bytes: u64,
+    /// What cleaning the index log takes.
+    pub cleaning_bytes: u64,
 }
 
 impl Needs {
     /// All of it, with its parity.
     pub(super) fn bytes(&self, options: &Options) -> u64 {
         let write_bytes = (2 * self.write_bytes).max(options.usual_write_bytes());
-        options.with_parity(write_bytes + self.compaction_bytes + self.snapshot_bytes)
+        options.with_parity(write_bytes + self.compaction_bytes + self.cleaning_bytes)
     }
 
     /// For a store that can still grow by `room_bytes`. Compaction starts well before that is only what

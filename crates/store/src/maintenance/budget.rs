@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use super::Maintenance;
 use super::bound::{Needs, Pressure};
 use super::choice::{CompactionMode, URGENT_COST};
-use super::snapshot::next_snapshot_bytes;
-use crate::files::parity_bytes;
+use crate::files::{MARK_BYTES, parity_bytes};
 use crate::index::Version;
 use crate::write::{FileUse, Writer};
 use crate::{DiskUse, Result};
@@ -24,17 +23,13 @@ impl Maintenance {
     /// The size of the store's files but for the undo log, and the bound on it.
     pub(crate) fn disk_use(&self, writer: &Writer) -> DiskUse {
         let log_bytes = writer.space().bytes();
-        let mut index_bytes = self.snapshots.last_bytes() + self.snapshots.draft_bytes();
-        if writer.meta().position.pinned_end().is_some() {
-            index_bytes += self.pinned_snapshot_bytes;
-        }
         let other_bytes = self.reserve.bytes()
             + writer.shared().blocks.bytes()
             + writer.shared().proofs.bytes()
-            + writer.shared().log.mark_bytes()
+            + MARK_BYTES
             + self.parity_bytes(writer);
         DiskUse {
-            bytes: log_bytes + index_bytes + other_bytes,
+            bytes: log_bytes + writer.index_bytes() + other_bytes,
             limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
             kept_root: None,
             lost_root: None,
@@ -43,17 +38,13 @@ impl Maintenance {
 
     /// The size of all parity. A file that has yet to get its parity counts as if it had it.
     fn parity_bytes(&self, writer: &Writer) -> u64 {
-        let mut sizes = vec![self.snapshots.last_bytes(), self.snapshots.draft_bytes()];
-        if writer.meta().position.pinned_end().is_some() {
-            sizes.push(self.pinned_snapshot_bytes);
-        }
         let sector_bytes = writer.options().parity_sector_bytes();
         let head = writer.shared().log.head_parity_bytes();
         let logs = writer.space().files().map(|(number, file)| match head {
             Some((head, bytes)) if head == number => bytes,
             _ => parity_bytes(file.bytes, sector_bytes),
         });
-        logs.chain(sizes.into_iter().map(|bytes| parity_bytes(bytes, sector_bytes))).sum()
+        logs.sum()
     }
 
     fn needs(&self, writer: &Writer) -> Needs {
@@ -64,10 +55,7 @@ impl Maintenance {
                 Some(compaction) => compaction.bytes_left(writer.space()),
                 None => largest().max(writer.space().compacted_together_bytes(writer.options())),
             },
-            snapshot_bytes: self
-                .snapshots
-                .last_bytes()
-                .saturating_sub(self.snapshots.draft_bytes()),
+            cleaning_bytes: writer.cleaning_bytes(),
         }
     }
 
@@ -94,7 +82,7 @@ impl Maintenance {
         }
         let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
         // Compacting harder would only slow a heal that is too large to fit beside its base, by more than its parity.
-        if writer.meta().position.pinned_end().is_some()
+        if writer.meta().position.is_pinned()
             && bytes.saturating_sub(garbage_bytes(writer) + self.parity_bytes(writer)) > limit_bytes
         {
             return (Pressure::None, CompactionMode::Routine);
@@ -138,8 +126,8 @@ impl Maintenance {
     /// Whether the size limit has room for a write of `bytes`, and to compact after it.
     pub(crate) fn fits_under_limit(&self, writer: &Writer, bytes: u64) -> bool {
         let DiskUse { bytes: used_bytes, limit_bytes, .. } = self.disk_use(writer);
-        let Needs { compaction_bytes, snapshot_bytes, .. } = self.needs(writer);
-        used_bytes + writer.options().with_parity(bytes + compaction_bytes + snapshot_bytes)
+        let Needs { compaction_bytes, cleaning_bytes, .. } = self.needs(writer);
+        used_bytes + writer.options().with_parity(bytes + compaction_bytes + cleaning_bytes)
             <= limit_bytes
     }
 
@@ -150,14 +138,14 @@ impl Maintenance {
         room_bytes.saturating_sub(writer.options().with_parity(room_bytes) - room_bytes)
     }
 
-    /// The room on the disk that it takes to compact one file, and to write a snapshot.
+    /// The room on the disk that it takes to compact one file, and to clean the index log.
     pub(crate) fn kept_free_bytes(&self, writer: &Writer) -> u64 {
         let largest = writer.space().files().map(|(_, file)| file.live_bytes).max().unwrap_or(0);
         let compaction_bytes = largest.max(writer.space().file_bytes(writer.options()));
         // A file is moved only if there is room for somewhat more.
         writer
             .options()
-            .with_parity(compaction_bytes + compaction_bytes / 8 + next_snapshot_bytes(writer))
+            .with_parity(compaction_bytes + compaction_bytes / 8 + writer.cleaning_bytes())
     }
 
     /// Whether the disk or a quota has less room left than the slack, and compaction could give much back.
@@ -198,8 +186,8 @@ impl Maintenance {
         if options.retained_roots <= 1 {
             return 0;
         }
-        // The snapshot, the reserve and the block log grow without asking.
-        let growth_bytes = 2 * next_snapshot_bytes(writer)
+        // The index log, the reserve and the block log grow without asking.
+        let growth_bytes = 2 * writer.cleaning_bytes()
             + writer.space().file_bytes(options)
             + options.block_log_bytes();
         let free_bytes = writer.shared().log.folder().free_bytes().unwrap_or(u64::MAX);
@@ -247,12 +235,12 @@ impl Maintenance {
     }
 }
 
-/// With its share of the parity.
+/// That of both logs, with its share of the parity.
 fn garbage_bytes(writer: &Writer) -> u64 {
     let sector_bytes = writer.options().parity_sector_bytes();
     let with_parity = |file: &FileUse| {
         let parity_bytes = parity_bytes(file.bytes, sector_bytes);
         file.garbage_bytes() + file.garbage_bytes() * parity_bytes / file.bytes.max(1)
     };
-    writer.space().files().map(|(_, file)| with_parity(file)).sum()
+    writer.space().files().map(|(_, file)| with_parity(file)).sum::<u64>() + writer.index_garbage_bytes()
 }

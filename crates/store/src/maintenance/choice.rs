@@ -17,7 +17,7 @@ pub(super) const ROUTINE_COST: u64 = 14;
 /// this many times what it otherwise would, and does not compact for ever.
 pub(super) const URGENT_COST: u64 = 32;
 
-/// About what a commit record takes besides its `Meta`.
+/// About what a manifest takes besides its `Meta`.
 const COMMIT_FRAME_BYTES: u64 = 32;
 
 /// However large commits grow, with gaps or orphans, a step moves this many times as much.
@@ -45,16 +45,6 @@ pub(super) enum CompactionMode {
     NearBound,
     /// The disk has only this much free. Only the store's own files can give any back.
     DiskShort { free_bytes: u64 },
-}
-
-/// The first file that may go. The state before records were dropped stays whole, since they may come back. It
-/// outranks the size limit. It yields to a disk that is short, if a complete root would.
-pub(super) fn first_removable_file(writer: &Writer, mode: CompactionMode) -> u32 {
-    let Some(dropped) = &writer.meta().dropped else { return 0 };
-    if matches!(mode, CompactionMode::DiskShort { .. }) && writer.may_give_up_base() {
-        return 0;
-    }
-    dropped.end().file.saturating_add(1)
 }
 
 /// The files before `tail` to empty next: those with the most garbage for their size, up to a
@@ -88,9 +78,8 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
         }
     };
     let mut files = Vec::from_iter(space.files());
-    let removable = first_removable_file(writer, mode)..tail;
     files.retain(|(number, file)| {
-        removable.contains(number) && file.live_bytes > 0 && is_worth_it(file)
+        *number < tail && file.live_bytes > 0 && is_worth_it(file)
     });
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 

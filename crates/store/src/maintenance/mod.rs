@@ -12,23 +12,17 @@ mod reclaim;
 mod repack;
 mod reserve;
 mod schedule;
-mod snapshot;
-mod snapshot_schedule;
 
 use self::bound::RecentFlat;
 use self::collect::Collector;
 use self::compact::Compaction;
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
-pub(crate) use self::snapshot::{Loaded, load_snapshot, write_base_snapshot};
-use self::snapshot_schedule::SnapshotSchedule;
 use crate::Result;
-use crate::files::{Name, Snapshot};
 use crate::write::Writer;
 
 /// The maintenance of one store.
 pub(crate) struct Maintenance {
-    snapshots: SnapshotSchedule,
     compaction: Option<Compaction>,
     repacking: Option<Repacking>,
     /// What has been written and deleted since the last repacking began. At an opening that is not known.
@@ -44,22 +38,17 @@ pub(crate) struct Maintenance {
     large_write_bytes: u64,
     /// Whether the writer is between the pieces of a large block.
     writes_large_block: bool,
-    /// The size of the snapshot of the base that was last pinned.
-    pinned_snapshot_bytes: u64,
+    /// The newest file of the index log after the last write. Cleaning does not go on into what it has written itself.
+    last_written_index_file: u32,
 }
 
 impl Maintenance {
-    pub(crate) fn new(writer: &Writer, snapshot: Snapshot) -> Result<Self> {
+    pub(crate) fn new(writer: &Writer) -> Result<Self> {
         let log = &writer.shared().log;
-        if !writer.options().read_only {
-            // No opening goes on with the draft of an earlier one, and a full disk needs its room.
-            log.folder().remove(Name::SnapshotDraft)?;
-        }
         let mut collector = Collector::default();
         let mut recent_flat = RecentFlat::default();
         recent_flat.observe(writer.meta(), collector.take_flat_bytes(writer.meta()));
         Ok(Self {
-            snapshots: SnapshotSchedule::new(snapshot),
             compaction: None,
             repacking: None,
             changed_bytes: u64::MAX,
@@ -71,10 +60,7 @@ impl Maintenance {
             head: log.end().file,
             large_write_bytes: 0,
             writes_large_block: false,
-            pinned_snapshot_bytes: log
-                .folder()
-                .open(Name::BaseSnapshot)?
-                .map_or(Ok(0), |it| it.size())?,
+            last_written_index_file: writer.checkpoint().end.file,
         })
     }
 

@@ -2,8 +2,8 @@
 
 use super::Maintenance;
 use super::choice::{CompactionMode, step_bytes};
+use super::schedule::free_head;
 use crate::Result;
-use crate::files::LogPosition;
 use crate::position::Step;
 use crate::write::{Changes, Durability, Writer};
 
@@ -25,16 +25,11 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Pins the base, whose log ends at `end`, if there is room for that. The heal over it can then be compacted.
-    pub(crate) fn pin_base(&mut self, writer: &mut Writer, end: LogPosition) -> Result<()> {
-        if writer.shared().log.pin_snapshot()? {
-            // It was begun before the heal, on files that now stay.
-            self.compaction = None;
-            self.pinned_snapshot_bytes = self.snapshots.last_bytes();
-            let meta = writer.meta().clone().after(Step::Pin(end));
-            writer.apply(Changes::default(), meta, Durability::Now)?;
-        }
-        Ok(())
+    /// Pins the kept checkpoint. The writes since can then be compacted.
+    pub(crate) fn pin(&mut self, writer: &mut Writer) -> Result<()> {
+        // It was begun before them, on files that now stay.
+        self.compaction = None;
+        writer.apply(Changes::default(), writer.meta().clone().after(Step::Pin), Durability::Now).map(drop)
     }
 
     /// Compacts until that can wait until after a write of `bytes`, or comes as near as it can.
@@ -86,16 +81,15 @@ impl Maintenance {
         if wanted(self, writer).is_some() {
             writer.allow_old_blocks(0)?;
         }
-        let mut has_new_snapshot = false;
+        let mut has_freed_head = false;
         while let Some(mode) = wanted(self, writer) {
-            if self.compact(writer, step_bytes(writer), mode)? {
+            if self.compact(writer, step_bytes(writer), mode)? || self.clean_index_log(writer, true)? {
                 continue;
             }
-            if has_new_snapshot || !self.snapshots.would_free_room(writer) {
+            if has_freed_head || !free_head(writer)? {
                 break;
             }
-            self.write_snapshot(writer)?;
-            has_new_snapshot = true;
+            has_freed_head = true;
         }
         Ok(())
     }
@@ -105,7 +99,7 @@ impl Maintenance {
         writer.look_for_clones()?;
         // Without a reserve nothing is known of the room, and anything is worth a try.
         let room = if self.reserve.bytes() > 0 { self.reserve.bytes() } else { u64::MAX };
-        let limit_bytes = room.saturating_add(writer.space().own_bytes());
+        let limit_bytes = room.saturating_add(own_bytes(writer));
         self.release_reserve(writer)?;
         writer.allow_undo_log(0);
         // Old blocks may be all that can bring lost records back.
@@ -113,17 +107,14 @@ impl Maintenance {
             writer.shared().blocks.drop_history()?;
         }
         if writer.meta().position.is_provisional() {
-            let meta = writer.meta().clone().after(Step::GiveUpBase);
+            let meta = writer.meta().clone().after(Step::GiveUp);
             writer.apply(Changes::default(), meta, Durability::Now)?;
         }
         self.compact_within(writer, limit_bytes, go_on)?;
-        if self.snapshots.would_free_room(writer) && go_on() {
-            let limit_bytes = limit_bytes.saturating_add(self.snapshots.own_bytes(writer)?);
-            self.write_snapshot(writer)?;
-            let limit_bytes = limit_bytes.saturating_sub(self.snapshots.last_bytes());
+        if go_on() && free_head(writer)? {
             self.compact_within(writer, limit_bytes, go_on)?;
         }
-        self.reserve.keep(writer, &self.snapshots, self.room_for_reserve(writer))
+        self.reserve.keep(writer, self.room_for_reserve(writer))
     }
 
     /// Compacts all that it can while the store's own files grow to at most `limit_bytes`.
@@ -135,8 +126,9 @@ impl Maintenance {
     ) -> Result<()> {
         let bytes = step_bytes(writer);
         while go_on() {
-            let free_bytes = limit_bytes.saturating_sub(writer.space().own_bytes());
-            if !self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })? {
+            let free_bytes = limit_bytes.saturating_sub(own_bytes(writer));
+            let has_compacted = self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })?;
+            if !self.clean_index_log(writer, true)? && !has_compacted {
                 break;
             }
         }
@@ -146,4 +138,9 @@ impl Maintenance {
     pub(crate) fn release_reserve(&mut self, writer: &Writer) -> Result<()> {
         self.reserve.release(writer.shared().log.folder())
     }
+}
+
+/// The size of the files of both logs, but for the pages that a clone shares.
+fn own_bytes(writer: &Writer) -> u64 {
+    writer.space().own_bytes() + writer.index_bytes()
 }

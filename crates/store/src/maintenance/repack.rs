@@ -45,8 +45,7 @@ impl Repacking {
     pub(crate) fn is_possible(writer: &Writer) -> bool {
         let meta = writer.meta();
         meta.position.base().is_some_and(|base| base.root == meta.root)
-            && !meta.position.is_provisional()
-            && meta.position.pinned_end().is_none()
+            && meta.position.kept().is_none()
             && meta.orphans.is_empty()
             && meta.unlisted.is_empty()
             && writer.debts().is_empty()

@@ -1,7 +1,5 @@
 //! The reserve: an empty file that holds the room in which a full disk can still be compacted.
 
-use super::snapshot::next_snapshot_bytes;
-use super::snapshot_schedule::SnapshotSchedule;
 use crate::files::{Folder, Name};
 use crate::write::Writer;
 use crate::{Error, Result};
@@ -10,26 +8,23 @@ use crate::{Error, Result};
 #[derive(Debug)]
 pub(super) struct Reserve {
     bytes: u64,
-    /// What a full disk would need, as last worked out. It is zero once the room has been released.
-    wanted_bytes: u64,
 }
 
 impl Reserve {
     pub(super) fn find(folder: &Folder) -> Result<Self> {
         let bytes = folder.open(Name::Reserve)?.map_or(Ok(0), |file| file.size())?;
-        Ok(Self { bytes, wanted_bytes: bytes })
+        Ok(Self { bytes })
     }
 
     pub(super) fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// Holds room for a snapshot, and then for moving the largest file that no clone shares. That
+    /// Holds room for cleaning the index log, and for moving the largest file that no clone shares. That
     /// second part is capped, since the store may be tiny or one huge write may have made the file.
     pub(super) fn keep(
         &mut self,
         writer: &Writer,
-        snapshots: &SnapshotSchedule,
         room_bytes: u64,
     ) -> Result<()> {
         let space = writer.space();
@@ -37,29 +32,23 @@ impl Reserve {
         let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
         let largest = own.map(|file| file.bytes).max().unwrap_or(0);
         let most = (space.own_bytes() / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
-        let snapshot_bytes = next_snapshot_bytes(writer);
-        let returned_bytes = snapshots.own_bytes(writer)?.min(snapshot_bytes);
-        let wanted =
-            options.with_parity(snapshot_bytes + largest.min(most).saturating_sub(returned_bytes));
+        let wanted = options.with_parity(largest.min(most)) + writer.cleaning_bytes();
         if wanted < options.file_bytes / 2 && self.bytes < options.file_bytes {
             return Ok(());
         }
-        self.wanted_bytes = wanted;
-        self.resize(writer, snapshots, room_bytes)
+        self.resize(writer, wanted, room_bytes)
     }
 
-    /// Holds what is wanted, if the disk has it. The draft of a snapshot counts toward that, since an opening removes it.
+    /// Holds what is wanted, if the disk has it.
     /// It holds more, so that it need not be made again for a small change, only if the size limit leaves it `room_bytes`.
-    pub(super) fn resize(
+    fn resize(
         &mut self,
         writer: &Writer,
-        snapshots: &SnapshotSchedule,
+        wanted: u64,
         room_bytes: u64,
     ) -> Result<()> {
-        let wanted = self.wanted_bytes;
-        let least = wanted.saturating_sub(snapshots.draft_bytes());
-        let most = room_bytes.clamp(least, wanted + wanted / 2);
-        if (least..=most).contains(&self.bytes) {
+        let most = room_bytes.clamp(wanted, wanted + wanted / 2);
+        if (wanted..=most).contains(&self.bytes) {
             return Ok(());
         }
         let folder = writer.shared().log.folder();

@@ -1,78 +1,39 @@
-//! Holes: the empty children of a branch of the index, as a page or a delta names them.
+//! Holes: the empty children of a branch of the index, as a page or a delta of formats 11 and 12 names them.
 //!
-//! Compaction removes a clear record with its file, while the page that it hid may stay in an older one. So the
-//! newest record under each branch names that branch's holes (`write/holes.rs`). The root needs that record anyway,
-//! so a store whose live pages are sound can always tell them from the dead ones.
-//!
-//! They come before the record's heading, and most records have none.
+//! The newest record under each branch names that branch's holes, before its heading. So a replay without a snapshot
+//! can tell which older pages were deleted.
 
 use larkspur_trie::{Malformed, Path};
 
-use crate::codec::{put_bytes, require, take_bytes};
+use crate::codec::take_bytes;
 
 /// What they start with. A heading starts with the length of an account's key, which is 0 or 32.
 const MARKER: u8 = 1;
 
-/// The holes that one record names, from the deepest branch up.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Holes(Vec<Fork>);
+/// The holes that one record names. Each four bytes are a fork: the branches from its first byte's depth down to its
+/// second's have only the child on the record's path, and the last of them has one more for each bit of the other two.
+pub(crate) struct Holes<'a>(&'a [u8]);
 
-/// The branch at `depth` on the record's path, which has a child for each bit of `children`. Those from `top`
-/// down to it have only the child on that path.
-#[derive(Clone, Copy, Debug)]
-struct Fork {
-    top: u8,
-    depth: u8,
-    children: u16,
-}
-
-impl Holes {
-    /// Adds a branch that is above those that it has.
-    pub(crate) fn add(&mut self, depth: usize, children: u16) {
-        let depth = depth as u8;
-        match self.0.last_mut() {
-            Some(fork) if fork.top == depth + 1 && children.is_power_of_two() => fork.top = depth,
-            _ => self.0.push(Fork { top: depth, depth, children }),
-        }
-    }
-
-    /// The branches that it names above the page at `page`, each with a bit for every child.
-    pub(crate) fn branches(&self, page: &Path) -> impl Iterator<Item = (Path, u16)> {
-        self.0.iter().flat_map(move |fork| {
-            let depth = usize::from(fork.depth);
-            (fork.top.into()..page.depth().min(depth + 1)).map(move |at| {
-                let children = if at == depth { fork.children } else { 0 };
-                (Path::new(page.first_key(), at), children | 1 << page.nibble(at))
-            })
-        })
-    }
-
-    pub(crate) fn put(&self, out: &mut Vec<u8>) {
-        let mut bytes = Vec::new();
-        for Fork { top, depth, children } in &self.0 {
-            bytes.extend([top, depth]);
-            bytes.extend(children.to_le_bytes());
-        }
-        out.push(MARKER);
-        put_bytes(&bytes, out);
-    }
-
-    pub(crate) fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
-        let (forks, rest) = Self::skip(input)?.as_chunks();
-        require(rest.is_empty())?;
-        let fork = |&[top, depth, low, high]: &[u8; 4]| Fork {
-            top,
-            depth,
-            children: u16::from_le_bytes([low, high]),
-        };
-        Ok(Self(forks.iter().map(fork).collect()))
-    }
-
-    /// Passes over any that `input` starts with, and returns them undecoded.
+impl<'a> Holes<'a> {
+    /// Any that `input` starts with.
     #[inline]
-    pub(super) fn skip<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
-        let [MARKER, rest @ ..] = *input else { return Ok(&[]) };
+    pub(crate) fn take(input: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let [MARKER, rest @ ..] = *input else { return Ok(Self(&[])) };
         *input = rest;
-        take_bytes(input)
+        take_bytes(input).map(Self)
+    }
+
+    /// Their paths, given that of the record's `page`.
+    pub(crate) fn paths(&self, page: &Path) -> Vec<Path> {
+        let mut paths = Vec::new();
+        for &[top, depth, low, high] in self.0.as_chunks().0 {
+            for at in usize::from(top)..page.depth().min(usize::from(depth) + 1) {
+                let others = if at == depth.into() { u16::from_le_bytes([low, high]) } else { 0 };
+                let children = others | 1 << page.nibble(at);
+                let branch = Path::new(page.first_key(), at);
+                paths.extend((0..16).filter(|nibble| children & 1 << nibble == 0).map(|it| branch.child(it)));
+            }
+        }
+        paths
     }
 }

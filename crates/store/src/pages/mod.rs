@@ -30,7 +30,7 @@ pub(crate) use self::packed::{Contract, PackedPage, PackedPages};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{
-    Heading, RawPage, put_base, put_clear, put_empty_delta, put_new_base, read_delta,
+    Heading, RawPage, put_base, put_empty_delta, put_new_base, read_delta,
 };
 pub(crate) use self::reshape::Base;
 pub use self::scan::{InlineSlots, Scanned};

@@ -4,7 +4,6 @@
 //! |---|---|
 //! | base | tree, path, node, no location, and each small subtree's path, node and packed leaves |
 //! | delta | tree, path, node, the base's location and tag, its shape, the small subtrees that differ, changes |
-//! | clear | tree, path |
 //!
 //! Most deltas leave their page with the small subtrees that the base has, none of them empty or large.
 //! A change then decodes and rehashes only the one that it falls into. Any other delta *reshapes*
@@ -61,7 +60,7 @@ impl Heading {
     }
 
     pub(crate) fn take(input: &mut &[u8]) -> Result<Self, Malformed> {
-        Holes::skip(input)?;
+        Holes::take(input)?;
         let (tree, path) = Self::take_place(input)?;
         Ok(Self { tree, path, node: take_node(input)?, base: take_location(input)? })
     }
@@ -196,14 +195,6 @@ pub(crate) fn put_new_base<'a>(
     })
 }
 
-/// Adds a record that there is nothing under `path`, until later records say otherwise.
-pub(crate) fn put_clear(tree: Tree, path: &Path, records: &mut Records) {
-    records.push(RecordKind::Clear, |out| {
-        put_tree(tree, out);
-        put_path(path, &Path::ROOT, out);
-    });
-}
-
 /// A page's records, read and checksummed but not decoded.
 #[derive(Debug, Default)]
 pub(crate) struct RawPage {
@@ -297,7 +288,7 @@ impl RawPage {
         }
         // A copy of the base must not name the holes of an earlier time.
         let mut body = self.base();
-        Holes::skip(&mut body)?;
+        Holes::take(&mut body)?;
         self.base.start = self.base.end - body.len();
         let delta = &mut self.buffer[split..split + delta_bytes];
         let body = stored.delta().map(|at| log.read(at, RecordKind::Delta, delta)).transpose()?;
@@ -358,13 +349,6 @@ impl RawPage {
             return Ok(&[]);
         }
         Ok(self.bytes(self.parsed_delta()?.changes))
-    }
-
-    /// The changes of the delta `at` this location, whose base need not be there.
-    pub(crate) fn changes_at(log: &Log, at: Location) -> Result<Vec<u8>> {
-        let mut buffer = vec![0; at.bytes() as usize];
-        let delta = Some(log.read(at, RecordKind::Delta, &mut buffer)?);
-        Ok(Self { buffer, delta, ..Self::default() }.changes()?.to_vec())
     }
 
     /// The subtrees that its delta lists.

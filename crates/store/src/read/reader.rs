@@ -61,7 +61,7 @@ pub struct Sizes {
     pub code: u64,
     /// Records that later ones have replaced, and that compaction will free.
     pub garbage: u64,
-    /// The snapshot of the index.
+    /// Both copies of the index log.
     pub index: u64,
     /// Room that is kept for compacting a full disk.
     pub reserve: u64,
@@ -398,7 +398,7 @@ impl Reader {
         let size =
             |name| -> Result<u64> { Ok(log.folder().open(name)?.map_or(Ok(0), |it| it.size())?) };
         let mut sizes = Sizes {
-            index: size(Name::Snapshot)?,
+            index: log.index_bytes(|_| true) + size(Name::Snapshot)?,
             reserve: size(Name::Reserve)?,
             ..Sizes::default()
         };

@@ -1,157 +1,168 @@
-//! Which earlier states a damaged store may go back to. Nothing here writes.
+//! The last version of a lost page that can still be read.
 //!
-//! No record is overwritten, so the log up to any commit is the store as it was then, less what compaction has
-//! removed since. Going back there cuts off all later writes. So it must not pass a block that only those writes have.
-//! A state from before a heal is pinned under the later writes instead, which cuts nothing off.
+//! No record is overwritten, and the index log names every version since it was last cleaned. So this is a look-up.
+//! Whatever version it gives, the store stays a valid trie of verified leaves. Saved blocks or a heal bring it up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::B256;
-use alloy_primitives::map::B256Set;
-use larkspur_chain::TrustedHeader;
+use larkspur_trie::{Account, EMPTY_ROOT, Path, Tree};
 
+use super::audit::{Contents, check_page};
 use crate::Result;
-use crate::block_log::BlockLog;
-use crate::files::{BaseMark, Log, LogPosition, RecordKind};
-use crate::meta::{Commit, Meta};
-use crate::shared::Shared;
+use crate::error::unless_damaged;
+use crate::files::{Location, LogPosition, Side};
+use crate::index::{Cell, IndexedPage};
+use crate::index_log::{Entry, Item, read};
+use crate::pages::{Heading, RawPage, Stored};
+use crate::write::{Draft, Writer};
 
-/// How far back a store may go.
-pub(crate) struct Reach {
-    /// The header that it has to get back to.
-    pub goal: TrustedHeader,
-    /// The hashes of that, and of the headers from which saved blocks lead to it.
-    starts: B256Set,
-    /// The hash of the header under a heal to the goal, if no commit is left that ends that heal.
-    under_heal: Option<B256>,
-    /// The least number of a state that may be kept under a heal that has ended.
-    least_kept: Option<u64>,
+type Place = (Tree, Path);
+
+/// What takes the place of some lost pages.
+#[derive(Default)]
+pub(super) struct Earlier {
+    /// Their paths are emptied, and then these pages go back there as they are.
+    pub pages: Vec<IndexedPage>,
+    /// A page that has been split off another since is made again from that one.
+    pub drafts: Vec<Draft>,
+    /// The size of the leaves of both.
+    pub bytes: u64,
+    /// The records that could not be read on the way, and those that could.
+    pub unreadable: BTreeSet<Location>,
+    readable: BTreeSet<Location>,
+    /// The storage that those pages name, and that has since gone inline or been destroyed.
+    gone_trees: Vec<Place>,
 }
 
-/// A commit, as far as it matters here.
-struct Stop {
-    end: LogPosition,
-    base: Option<TrustedHeader>,
-    /// Whether the store may have had just the state of that base.
-    is_at_base: bool,
-}
+/// The entries at, above and under one lost path, each with the number of its write.
+type History = Vec<(usize, Path, Cell)>;
 
-impl Reach {
-    /// That of a store whose block log has been loaded, if it may go back at all. `declared` is the last header
-    /// that its log has writes of. That is the base of its last commit, `meta`, unless later commits are lost.
-    pub(crate) fn of(
-        shared: &Shared,
-        declared: Option<&TrustedHeader>,
-        meta: &Meta,
-    ) -> Result<Option<Self>> {
-        // Nobody submits the blocks of a root source and none are saved, so an earlier root would be of no use.
-        let Some(goal) = declared.filter(|it| it.is_signed()).cloned() else { return Ok(None) };
-        let line = shared.blocks.blocks_up_to(&goal, u64::MAX)?;
-        let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
-        let mut under_heal = None;
-        // Only a block log that has the base's block shows that none has led on from there. A backup has no blocks.
-        // A block that was confirmed and found no room there looks the same, and only the later writes have it.
-        if line.is_empty()
-            && let Some(base) = meta.position.base().filter(|base| base.number < goal.number)
-            && !shared.blocks.blocks_up_to(base, 1)?.is_empty()
-            && shared.blocks.floor().confirmed.is_none_or(|it| it.number <= base.number)
-            && shared.blocks.unread_sectors().is_empty()
-        {
-            under_heal = Some(base.hash());
-        }
-        let healed_to = goal.number.saturating_sub(line.len() as u64);
-        let least_kept = least_kept(&shared.blocks, healed_to)?;
-        Ok(Some(Self { goal, starts, under_heal, least_kept }))
-    }
-
-    /// Whether the state of `header` is enough by itself. From any other, saved blocks have to give the goal's root.
-    pub(super) fn may_end_at(&self, header: &TrustedHeader) -> bool {
-        header.hash() == self.goal.hash() || Some(header.hash()) == self.under_heal
-    }
-
-    /// The last state before each of the `damaged` places that is within reach, newest first.
-    pub(crate) fn states_before(
-        &self,
-        log: &Log,
-        damaged: &BTreeSet<LogPosition>,
-    ) -> Result<Vec<BaseMark>> {
-        states_before(log, damaged, |base| {
-            self.starts.contains(&base.hash()) || self.may_end_at(base)
-        })
-    }
-
-    /// The last state before all `damaged` places, if a heal has led on from there and it may be kept under that.
-    pub(crate) fn state_under_heal(
-        &self,
-        log: &Log,
-        damaged: &BTreeSet<LogPosition>,
-    ) -> Result<Option<BaseMark>> {
-        let (Some(least), Some(first)) = (self.least_kept, damaged.first()) else {
-            return Ok(None);
-        };
-        let mark =
-            states_before(log, &BTreeSet::from([*first]), |base| base.number >= least)?.pop();
-        let is_under_heal = |base: &TrustedHeader| {
-            base.number < self.goal.number && !self.starts.contains(&base.hash())
-        };
-        Ok(mark.filter(|mark| mark.note.base.as_ref().is_some_and(is_under_heal)))
-    }
-}
-
-/// The number from which saved blocks lead to the last confirmed one, if a heal has taken the store from there to
-/// block `healed_to`. A node that has only followed needs no earlier state, since its peers have given it all.
-fn least_kept(blocks: &BlockLog, healed_to: u64) -> Result<Option<u64>> {
-    let Some(confirmed) = blocks.floor().confirmed.filter(|it| it.number < healed_to) else {
-        return Ok(None);
-    };
-    let line = blocks.blocks_up_to(&confirmed, u64::MAX)?;
-    Ok(line.first().map(|oldest| oldest.number().saturating_sub(1)))
-}
-
-/// The last state before each of the `damaged` places, newest first, for as long as their bases are `within_reach`.
-fn states_before(
-    log: &Log,
-    damaged: &BTreeSet<LogPosition>,
-    within_reach: impl Fn(&TrustedHeader) -> bool,
-) -> Result<Vec<BaseMark>> {
-    let mut states = Vec::new();
-    let mut damaged = damaged.iter().rev().peekable();
-    for number in log.files().into_keys().rev() {
-        if damaged.peek().is_none_or(|place| place.file < number) {
-            continue;
-        }
-        for Stop { end, base, is_at_base } in stops_in(log, number)?.into_iter().rev() {
-            let Some(place) = damaged.peek().filter(|place| end <= ***place) else { continue };
-            let base = match base.filter(&within_reach) {
-                Some(base) => base,
-                // The damaged file may be another store's, whose commits say nothing of ours.
-                None if place.file == number => continue,
-                None => return Ok(states),
-            };
-            if is_at_base {
-                states.push(log.base_mark(end, Some(base)));
-                while damaged.next_if(|place| end <= **place).is_some() {}
+impl Earlier {
+    pub(super) fn find(writer: &Writer, lost: &[IndexedPage]) -> Result<Self> {
+        let mut earlier = Self::default();
+        let mut histories = histories(writer, lost.iter().map(|page| (page.tree, page.path)))?;
+        for page in lost {
+            let place = (page.tree, page.path);
+            earlier.is_readable(writer, page)?;
+            let history = histories.remove(&place).unwrap_or_default();
+            let versions = versions(page.tree, &history).filter(|it| !it.iter().any(|it| it.stored == page.stored));
+            if !earlier.take_first(writer, place, versions)? {
+                // Cleaning has removed the entries before the lost one.
+                earlier.take_first(writer, place, base_alone(writer, page)?.into_iter().map(|it| vec![it]))?;
             }
         }
+        let gone = std::mem::take(&mut earlier.gone_trees);
+        for (place, history) in self::histories(writer, gone.into_iter())? {
+            earlier.take_first(writer, place, versions(place.0, &history).filter(|it| !it.is_empty()))?;
+        }
+        Ok(earlier)
     }
-    Ok(states)
+
+    /// Takes the first of `versions` that is sound, and returns whether there is one.
+    fn take_first(
+        &mut self,
+        writer: &Writer,
+        (tree, path): Place,
+        versions: impl Iterator<Item = Vec<IndexedPage>>,
+    ) -> Result<bool> {
+        'versions: for version in versions {
+            for page in &version {
+                let check = || check_page(page, RawPage::read(&writer.shared().log, page)?);
+                if !self.is_readable(writer, page)? || unless_damaged(check())?.is_none() {
+                    continue 'versions;
+                }
+            }
+            for indexed in version {
+                let mut page = RawPage::read(&writer.shared().log, &indexed)?.decode()?;
+                if indexed.path.depth() < path.depth() {
+                    page = page.part(path);
+                }
+                self.bytes += Contents::of(&page)?.bytes;
+                for entry in page.entries().iter().filter(|it| tree == Tree::Accounts && it.inline_bytes() == 0) {
+                    let storage = Tree::Storage(entry.key);
+                    if Account::links(page.value(entry)).0 != EMPTY_ROOT
+                        && writer.shared().index.read().root(storage) == Cell::Empty
+                    {
+                        self.gone_trees.push((storage, Path::ROOT));
+                    }
+                }
+                if indexed.path.depth() >= path.depth() {
+                    self.pages.push(indexed);
+                } else if !page.entries().is_empty() {
+                    self.drafts.push(Draft::fresh(tree, page));
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Whether the records of `page` are intact. Many versions share one, and a bad sector may take seconds to fail.
+    fn is_readable(&mut self, writer: &Writer, page: &IndexedPage) -> Result<bool> {
+        let log = &writer.shared().log;
+        for record in page.stored.records() {
+            if !self.readable.contains(&record) && !self.unreadable.contains(&record) {
+                let is_intact = log.has_file(record) && log.is_intact(record)?;
+                if is_intact { &mut self.readable } else { &mut self.unreadable }.insert(record);
+            }
+        }
+        Ok(page.stored.records().all(|record| self.readable.contains(&record)))
+    }
 }
 
-/// The commits that can be read in one file of the log.
-fn stops_in(log: &Log, number: u32) -> Result<Vec<Stop>> {
-    let mut stops = BTreeMap::new();
-    log.for_each_record(number, |location, kind, body| {
-        if kind == RecordKind::Commit
-            && let Ok(Commit { meta, .. }) = alloy_rlp::decode_exact(body)
-        {
-            let Meta { root, position, repairing, .. } = meta;
-            let base = position.base().cloned();
-            let is_final = !position.is_provisional() && position.pinned_end().is_none();
-            // Only the snapshot of a repair has the root that it found.
-            let has_root = repairing || base.as_ref().is_some_and(|base| base.root == root);
-            let end = LogPosition { file: number, offset: location.end() as u32 };
-            stops.insert(end, Stop { end, base, is_at_base: is_final && has_root });
+/// The page without its delta, if it has one and its base can be read.
+fn base_alone(writer: &Writer, page: &IndexedPage) -> Result<Option<IndexedPage>> {
+    let stored = Stored::new(page.stored.base(), None);
+    let read = || Ok(Heading::take(&mut RawPage::read_unchecked(&writer.shared().log, &stored)?.base())?.node);
+    let node = if stored == page.stored { None } else { unless_damaged(read())? };
+    Ok(node.map(|node| IndexedPage { node, stored, ..*page }))
+}
+
+/// The history of each of `places`, none of which lies under another.
+fn histories(writer: &Writer, places: impl Iterator<Item = Place>) -> Result<BTreeMap<Place, History>> {
+    let mut histories = BTreeMap::from_iter(places.map(|place| (place, History::new())));
+    if histories.is_empty() {
+        return Ok(histories);
+    }
+    let checkpoint = writer.checkpoint();
+    let start = LogPosition { file: checkpoint.first_file, offset: 0 };
+    let mut write = 0;
+    read(&writer.shared().log, start, checkpoint.end, Side::A, |item, _, _| {
+        match item {
+            Item::Manifest(..) => write += 1,
+            Item::Entry(Entry::Cell(tree, path, cell)) => {
+                // A path sorts before all that is under it.
+                let above = histories.range_mut(..(tree, path)).next_back();
+                if let Some((_, history)) = above.filter(|((of, at), _)| *of == tree && at.leads_to(&path)) {
+                    history.push((write, path, cell));
+                }
+                let under = histories.range_mut((tree, path)..);
+                for (_, history) in under.take_while(|((of, at), _)| *of == tree && path.leads_to(at)) {
+                    history.push((write, path, cell));
+                }
+            }
+            Item::Entry(_) => {}
         }
+        Ok(())
     })?;
-    Ok(stops.into_values().collect())
+    Ok(histories)
+}
+
+/// The pages that `history` leaves after each of its writes, newest first.
+fn versions(tree: Tree, history: &History) -> impl Iterator<Item = Vec<IndexedPage>> {
+    let is_last_of_write = |end: &usize| history.get(*end).is_none_or(|next| next.0 != history[end - 1].0);
+    (1..=history.len()).rev().filter(is_last_of_write).map(move |end| {
+        let mut pages = BTreeMap::<Path, IndexedPage>::new();
+        for &(_, path, cell) in &history[..end] {
+            let above = pages.range(..path).next_back().map(|it| *it.0).filter(|it| it.leads_to(&path));
+            let under = pages.range(path..).map(|it| *it.0).take_while(|it| path.leads_to(it));
+            for replaced in Vec::from_iter(under.chain(above)) {
+                pages.remove(&replaced);
+            }
+            if let Cell::Page { node, stored } = cell {
+                pages.insert(path, IndexedPage { tree, path, node, stored });
+            }
+        }
+        pages.into_values().collect()
+    })
 }

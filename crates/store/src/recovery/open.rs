@@ -1,126 +1,160 @@
-//! Opening a store: from the replay of its log to a writer.
+//! Opening a store: from its mark to its last manifest, and from that to a writer.
 //!
-//! It refuses any damage, finishes what a crash left half rolled back, and moves the mark to where the log goes on.
+//! It reads the index log and no page. It refuses any damage that the second copy does not make up for.
 
-use larkspur_trie::Tree;
-
-use super::replay::{Replayed, Source, Torn, Until, replay};
-use super::unfinished::{OnDamage, Unfinished};
-use crate::files::{Folder, Log, LogPosition};
-use crate::index::rehash;
-use crate::maintenance::Maintenance;
+use super::unfinished::Unfinished;
+use crate::files::{Ends, Folder, Log, LogPosition, Marks, Name, Side, Survey};
+use crate::index_log::{Checkpoint, Manifest, State, chain, last_manifest};
 use crate::meta::Meta;
-use crate::write::{Changes, Durability, Writer};
-use crate::{Error, Options, Result};
+use crate::position::Kept;
+use crate::write::{Changes, Durability, Space, Writer};
+use crate::{Error, Options, Result, released};
 
 /// A store as it was after its last write that is not provisional.
 pub(crate) struct Opened {
     pub writer: Writer,
-    pub maintenance: Maintenance,
-    pub unfinished: Unfinished,
+    pub unfinished: Option<Unfinished>,
     /// Whether it is open for reading at its base, and the folder has a heal from there.
     pub hides_heal: bool,
     pub torn: Torn,
-    /// Whether it has writes that may have been relied on, and that a full disk keeps the mark from passing.
-    /// They can be neither left out nor served.
+    /// Whether a full disk keeps the two files of the mark from agreeing. Its last write can then be neither left out nor served.
     pub has_unmarked_writes: bool,
+}
+
+/// What an opening found that a crash may have left half written.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Torn {
+    /// The bytes of pages after the last write that was committed.
+    pub bytes: u64,
+    /// Whether too little of the mark could be read to rely on it.
+    pub mark: bool,
+}
+
+/// The last manifest of a store, as far as that can be read.
+pub(super) struct Newest {
+    pub manifest: Manifest,
+    pub checkpoint: Checkpoint,
+    marks: Marks,
+}
+
+impl Newest {
+    /// Fails if the store is of another genesis.
+    pub(super) fn find(survey: &Survey, options: &Options) -> Result<Self> {
+        let Survey { folder, identity, .. } = survey;
+        let newest = folder.read_until_sure(|| {
+            let marks = Marks::read(folder, identity.salt)?;
+            // A mark is written only once all before it is durable. So if it is torn, the last manifest is whole.
+            let end = marks.has_last_sync().then(|| marks.newest());
+            let (manifest, end) = last_manifest(folder, identity.salt, end)?.unwrap_or_default();
+            Ok(Self { checkpoint: manifest.checkpoint(end), manifest, marks })
+        })?;
+        newest.manifest.meta.check_genesis(options)?;
+        Ok(newest)
+    }
+
+    /// Says what is wrong if a later manifest has been committed.
+    pub(super) fn damage(&self) -> Option<String> {
+        let marked = self.marks.newest();
+        (self.checkpoint.end < marked)
+            .then(|| format!("its last write can be read in neither copy of index.{:08}", marked.file))
+    }
+
+    /// The log, which goes on from `checkpoint` and has its pages up to `pages_end`.
+    pub(super) fn log(&self, survey: &Survey, checkpoint: Checkpoint, pages_end: LogPosition) -> Result<Log> {
+        let marked = self.checkpoint.end.max(self.marks.newest());
+        let ends = Ends { pages: pages_end, index: checkpoint.end, manifest: checkpoint.end };
+        let log = survey.log(ends, marked);
+        for Checkpoint { first_file, end, .. } in [Some(checkpoint), self.manifest.kept].into_iter().flatten() {
+            log.need_index_files(chain(&survey.folder, survey.identity.salt, first_file, end)?.into_iter())?;
+        }
+        log.need_index_files([self.checkpoint.end].into_iter().filter(|end| end.file > 0))?;
+        Ok(log)
+    }
 }
 
 /// Opens the store in `folder`, or makes an empty one.
 pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
-    if !options.read_only {
-        folder.finish_return()?;
-    } else if let Some(mark) = folder.returning_to()? {
-        return open(&folder.at_base(&mark)?, options);
+    let mut survey = Survey::of(folder, options.network)?;
+    if released::is_in(folder)? {
+        if options.read_only {
+            return open_released(&survey, options);
+        }
+        released::upgrade(&survey, &options, false)?;
+        survey = survey.again()?;
     }
-    let mut replayed = replay_sound(folder, &options, Until::LastWholeWrite)?;
-    match replayed.pinned_base() {
-        Some(mark) if options.read_only => {
-            let hides_heal = !replayed.unfinished.is_unwanted && replayed.meta.position.has_base();
-            let base = folder.at_base(&mark)?;
-            drop(replayed);
-            return Ok(Opened { hides_heal, ..open(&base, options)? });
-        }
-        Some(mark) if replayed.unfinished.is_unwanted => {
-            folder.begin_return(&mark)?;
-            drop(replayed);
-            return open(folder, options);
-        }
+    let newest = Newest::find(&survey, &options)?;
+    fail_for(newest.damage())?;
+    let position = &newest.manifest.meta.position;
+    let kept = newest.manifest.kept;
+    let shows_kept = position.is_returning() || (options.read_only && !position.is_set_back());
+    let goal = kept.filter(|_| shows_kept).unwrap_or(newest.checkpoint);
+    let first = kept.filter(|_| position.is_provisional()).unwrap_or(goal);
+
+    let log = folder.read_until_sure(|| newest.log(&survey, goal, goal.pages_end))?;
+    if let Some(base) = kept.filter(|kept| *kept != first && !position.is_set_back()) {
         // Damage that would keep commands from the base has to be repaired. One index at a time is in memory.
-        Some(mark) => {
-            drop(replayed);
-            let read_only = Options { read_only: true, ..options.clone() };
-            open(&folder.at_base(&mark)?, read_only)?;
-            replayed = replay_sound(folder, &options, Until::LastWholeWrite)?;
-        }
-        None => {}
+        Space::measure(&log, &load(&log, base)?.index)?.check()?;
     }
+    let state = load(&log, first)?;
+    let torn = Torn {
+        bytes: survey.bytes_after(newest.checkpoint.pages_end)?,
+        mark: newest.marks.is_lost() && !survey.files.is_empty(),
+    };
+    drop(survey);
+    let mut has_unmarked_writes = false;
     if !options.read_only {
-        replayed.unfinished.roll_back_if_unwanted(&replayed.shared.log, OnDamage::Fail)?;
+        remove_leftovers(&log)?;
+        match log.make_mark() {
+            Err(Error::Full) => has_unmarked_writes = !newest.marks.agree_on(newest.checkpoint.end),
+            made => {
+                made?;
+                log.protect_last_file()?;
+                log.leave_older_format()?;
+            }
+        }
     }
-    let is_past_mark = !renew_mark(&replayed.shared.log, &options)? && replayed.is_past_mark;
-    let has_unmarked_writes = is_past_mark && !replayed.has_last_sync && !replayed.torn.mark;
-    if is_past_mark && replayed.has_last_sync {
-        // Nobody has been told of the writes after the mark, and nobody may be while damage to them
-        // would pass for a torn write. The store must still open, to be compacted.
-        drop(replayed);
-        folder.forget_unsynced_mark()?;
-        replayed = replay_sound(folder, &options, Until::Mark)?;
-        replayed.unfinished.roll_back_if_unwanted(&replayed.shared.log, OnDamage::Fail)?;
-    }
-    let Replayed { shared, meta, last_commit, debts, snapshot, torn, unfinished, .. } = replayed;
-    if meta.repairing {
-        return Err(Error::Damaged("its repair was interrupted".into()));
-    }
-    rehash(&mut shared.index.write())?;
-    if shared.index.read().root_hash(Tree::Accounts) != meta.root {
-        return Err(Error::Damaged("its pages do not have the root that it recorded".into()));
-    }
-    let is_new = shared.log.end() == LogPosition::default() && !options.read_only;
-    let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
-    if !writer.options().read_only {
-        writer.shared().log.leave_older_format()?;
-        let end = writer.shared().log.end();
-        writer.list_deletions(if unfinished.is_empty() { end } else { unfinished.start });
-    }
-    if is_new {
+    let hides_heal = options.read_only && position.kept() == Some(Kept::Base) && !position.is_returning();
+    let mut writer = Writer::new(options, log, state)?;
+    writer.space().check()?;
+    if goal.end == LogPosition::default() && !writer.options().read_only {
         writer.apply(Changes::default(), Meta::default(), Durability::Now)?;
     }
-    let maintenance = Maintenance::new(&writer, snapshot)?;
-    let read_only = writer.options().read_only;
-    if !read_only && writer.meta().position.pinned_end().is_none() {
-        writer.shared().log.unpin_snapshot()?;
-    }
-    let hides_heal = read_only && unfinished.is_heal() && writer.meta().position.has_base();
-    Ok(Opened { writer, maintenance, unfinished, hides_heal, torn, has_unmarked_writes })
+    let unfinished = (first != goal).then_some(Unfinished { start: first.end, end: goal.end });
+    Ok(Opened { writer, unfinished, hides_heal, torn, has_unmarked_writes })
 }
 
-/// Reads a store's files, and fails if it meets damage.
-fn replay_sound(folder: &Folder, options: &Options, until: Until) -> Result<Replayed> {
-    let read = |on_damage| {
-        folder.read_until_sure(|| replay(folder, options, on_damage, Source::Snapshot, until))
-    };
-    let replayed = read(OnDamage::Fail);
-    // Damage must not hide that the store is not ours to repair.
-    if matches!(replayed, Err(Error::Damaged(_)))
-        && !options.genesis.is_zero()
-        && matches!(read(OnDamage::GoOn), Err(Error::OtherGenesis))
-    {
-        return Err(Error::OtherGenesis);
-    }
-    let replayed = replayed?;
-    if replayed.lacks_repair && !replayed.meta.repairing {
-        return Err(Error::Damaged("the snapshot that its last repair wrote is missing".into()));
-    }
-    Ok(replayed)
+fn open_released(survey: &Survey, options: Options) -> Result<Opened> {
+    let (log, state, hides_heal) = released::read(survey, &options)?;
+    let writer = Writer::new(options, log, state)?;
+    writer.space().check()?;
+    Ok(Opened { writer, unfinished: None, hides_heal, torn: Torn::default(), has_unmarked_writes: false })
 }
 
-/// Moves the mark to the end of the log. Writes that the opening found after the old mark are now
-/// relied on, so losing them later must count as damage and not as a torn write.
-/// Returns false if the disk is too full for that. The next write then makes a mark.
-pub(super) fn renew_mark(log: &Log, options: &Options) -> Result<bool> {
-    if log.end() == LogPosition::default() || options.read_only {
-        return Ok(true);
+fn load(log: &Log, checkpoint: Checkpoint) -> Result<State> {
+    let state = log.folder().read_until_sure(|| State::load(log, checkpoint, Side::A))?;
+    fail_for(state.damage.first().cloned().or_else(|| state.code_damage()))?;
+    fail_for(state.manifest.needs_repair.then(|| "its repair was interrupted".into()))?;
+    Ok(state)
+}
+
+fn fail_for(damage: Option<String>) -> Result<()> {
+    damage.map_or(Ok(()), |damage| Err(Error::Damaged(damage)))
+}
+
+/// Removes what no manifest leads to: writes that were never committed or have been rolled back, and drafts.
+fn remove_leftovers(log: &Log) -> Result<()> {
+    let folder = log.folder();
+    let needed = log.index_files();
+    for name in folder.names()? {
+        let is_left_over = match name {
+            Name::Log(number) => number > log.end().file,
+            Name::Index(number, _) => !needed.contains_key(&number),
+            Name::IndexDraft | Name::MarkDraft => true,
+            name => released::FILES.contains(&name),
+        };
+        if is_left_over {
+            folder.remove(name)?;
+        }
     }
-    log.move_mark()
+    folder.remove_stray_parity()
 }

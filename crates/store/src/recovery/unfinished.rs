@@ -1,160 +1,121 @@
-//! The provisional writes at the end of a log: a heal or a block in pieces that was under way, over a
-//! complete root, when the store was last closed or crashed.
+//! The provisional writes at the end of the index log: a heal or a block in pieces that was under way, over a
+//! kept checkpoint, when the store was last closed or crashed.
 //!
-//! They are durable, but so are all the records that they replaced. An opening first stops short of
-//! them, where the store is complete, and holds that root. If the store is returning, it then cuts them
-//! all off the log. Otherwise it makes them again in memory, so that the heal goes on from where it was.
+//! An opening first stops at that checkpoint, and holds its root. It then makes the writes again in memory, so that
+//! the heal goes on from where it was.
 
 use std::ops::Range;
 
 use larkspur_trie::Tree;
 
-use super::pending::{Logged, Pending};
-use crate::files::{Location, Log, LogPosition, Name};
+use crate::files::{Location, LogPosition, Side};
 use crate::index::{Cell, rehash};
-use crate::maintenance::Maintenance;
-use crate::meta::Commit;
-use crate::position::Step;
-use crate::write::{Changes, Content, Durability, PageChange, Writer};
-use crate::{Error, Reader, Result};
+use crate::index_log::{Entry, Item, Manifest, hash_small_codes, read};
+use crate::write::{Changes, Content, PageChange, Writer};
+use crate::{DebtChange, Error, Reader, Result};
 
-/// What an opening does about damage.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum OnDamage {
-    #[default]
-    Fail,
-    GoOn,
-}
-
-/// Where the provisional writes of an open store begin, and what they take.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Provisional {
-    pub start: LogPosition,
-    pub disk_bytes: u64,
-}
-
-impl Provisional {
-    /// These, and one more write.
-    pub(crate) fn with(self, changes: &Changes) -> Self {
-        Self { disk_bytes: self.disk_bytes + changes.records.len() as u64, ..self }
-    }
-
-    /// Adds a record, and returns its place in its file.
-    fn count(&mut self, record: Location) -> Range<usize> {
-        self.disk_bytes += record.bytes();
-        record.start.offset as usize..record.end() as usize
-    }
-}
-
-/// The provisional writes at the end of a log.
-#[derive(Default)]
+/// Where those writes lie in the index log.
 pub(crate) struct Unfinished {
-    pub(super) pending: Pending,
-    /// Where the last write before them ends.
-    pub(crate) start: LogPosition,
-    /// Whether they are to be rolled back.
-    pub(super) is_unwanted: bool,
+    pub(super) start: LogPosition,
+    pub(super) end: LogPosition,
 }
 
 impl Unfinished {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.pending.is_empty()
-    }
-
-    /// Whether they are a heal that is to go on.
-    pub(crate) fn is_heal(&self) -> bool {
-        !self.is_empty() && !self.is_unwanted
-    }
-
-    /// Cuts them off `log`, which was opened short of them, if they are unwanted.
-    pub(super) fn roll_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
-        if self.is_unwanted {
-            let is_in_last_file = self.pending.first_file == Some(self.start.file);
-            // A file gives up its room only when it is no longer open.
-            self.pending = Pending::default();
-            let is_damaged = on_damage == OnDamage::GoOn;
-            match log.cut(is_in_last_file, is_damaged) {
-                // Until they are gone the store can be neither opened nor compacted.
-                Err(Error::Full) => {
-                    log.folder().remove(Name::Reserve)?;
-                    log.cut(is_in_last_file, is_damaged)?;
-                }
-                cut => cut?,
+    /// Makes the writes again, as versions after the one that `writer` has. `reader` goes on holding the
+    /// root under them if the memory allows. Returns the size of their records.
+    pub(crate) fn resume(self, writer: &mut Writer, reader: &Reader) -> Result<u64> {
+        let shared = writer.shared().clone();
+        let log = &shared.log;
+        // The writes can be made only once, so a moment of errors has to show before that.
+        log.folder().read_until_sure(|| read(log, self.start, self.end, Side::A, |_, _, _| Ok(())))?;
+        let mut write = Resumed::default();
+        let mut damage = read(log, self.start, self.end, Side::A, |item, file, weight| {
+            writer.add_index_weight(file, weight);
+            match item {
+                Item::Entry(entry) => write.add(entry, writer),
+                Item::Manifest(manifest, end) => write.adopt(*manifest, end, writer, reader),
             }
-            *self = Self::default();
+        })?;
+        let mut index = shared.index.write();
+        rehash(&mut index)?;
+        if index.root_hash(Tree::Accounts) != writer.meta().root {
+            damage.push("its last heal does not give the root it recorded".into());
+        }
+        damage.into_iter().next().map_or(Ok(write.disk_bytes), |damage| Err(Error::Damaged(damage)))
+    }
+}
+
+/// The next write so far. It names its records by their places in their file.
+#[derive(Default)]
+struct Resumed {
+    changes: Changes,
+    files: Vec<u32>,
+    /// The size of the records of all writes.
+    disk_bytes: u64,
+}
+
+impl Resumed {
+    fn add(&mut self, entry: Entry, writer: &Writer) -> Result<()> {
+        match entry {
+            Entry::Cell(tree, path, Cell::Page { node, stored }) => {
+                let base = stored.delta().map(|_| stored.base());
+                base.map(|base| has(writer, base)).transpose()?;
+                let record = self.count(writer, stored.delta().unwrap_or(stored.base()))?;
+                let content = Content::Page { node, base, record };
+                self.changes.pages.push(PageChange { tree, path, content, revert: None });
+            }
+            Entry::Cell(tree, path, _) => self.changes.clear(tree, path),
+            Entry::Code(hash, Some(record)) => {
+                let record = self.count(writer, record)?;
+                self.changes.codes.push((hash, record));
+            }
+            Entry::Code(hash, None) => self.changes.dropped_codes.push(hash),
+            Entry::SmallCodes(records) => {
+                let log = &writer.shared().log;
+                for (record, hash) in log.folder().read_until_sure(|| hash_small_codes(log, &records))? {
+                    self.add(Entry::Code(hash.ok_or_else(|| lost(record))?, Some(record)), writer)?;
+                }
+            }
+            Entry::Debt(account, debt) => self.changes.debts.push(DebtChange { account, debt, proven: false }),
+            Entry::Missing(record) => self.changes.missing.push(record),
         }
         Ok(())
     }
 
-    /// Makes the writes again, as versions after the one that `writer` has. `reader` goes on holding the
-    /// root under them if the memory allows.
-    pub(crate) fn resume(self, writer: &mut Writer, reader: &Reader) -> Result<Provisional> {
-        let mut resumed = Provisional { start: self.start, disk_bytes: 0 };
-        if self.is_empty() {
-            return Ok(resumed);
+    fn count(&mut self, writer: &Writer, record: Location) -> Result<Range<usize>> {
+        has(writer, record)?;
+        self.disk_bytes += record.bytes();
+        if self.files.last() != Some(&record.start.file) {
+            self.files.push(record.start.file);
         }
-        let shared = writer.shared().clone();
-        let folder = shared.log.folder();
-        let salt = shared.log.salt();
-        let mut changes = Changes::default();
-        for stretch in self.pending.stretches {
-            for logged in folder.read_until_sure(|| stretch.read(folder, salt, None))? {
-                match logged {
-                    Logged::Cell(tree, path, cell, _) => {
-                        let mut content = Content::Empty;
-                        if let Cell::Page { node, stored } = cell {
-                            if !shared.index.read().has_base_of(tree, &path, &stored) {
-                                let what = "a delta of its last heal has no page";
-                                return Err(Error::Damaged(what.into()));
-                            }
-                            let base = stored.delta().map(|_| stored.base());
-                            let record = resumed.count(stored.delta().unwrap_or(stored.base()));
-                            content = Content::Page { node, base, record };
-                        }
-                        changes.pages.push(PageChange { tree, path, content, revert: None });
-                    }
-                    Logged::Code(hash, record) => changes.codes.push((hash, resumed.count(record))),
-                    Logged::Commit(file, commit) => {
-                        adopt(std::mem::take(&mut changes), file, *commit, writer, reader);
-                    }
-                }
-            }
+        Ok(record.start.offset as usize..record.end() as usize)
+    }
+
+    fn adopt(&mut self, manifest: Manifest, end: LogPosition, writer: &mut Writer, reader: &Reader) -> Result<()> {
+        let changes = std::mem::take(&mut self.changes);
+        if self.files.drain(..).any(|file| file != manifest.pages_end.file) {
+            return Err(Error::Damaged("a write of its last heal has lost its manifest".into()));
         }
-        let mut index = shared.index.write();
-        rehash(&mut index)?;
-        if index.root_hash(Tree::Accounts) != writer.meta().root {
-            return Err(Error::Damaged("its last heal does not give the root it recorded".into()));
+        // A root that was held before the stop must be held now. So this too is asked before the write, and
+        // allows for whole cells, which take up to half as much again as the changes that undid them then.
+        let bytes = writer.options().undo_bytes();
+        let oldest = writer.shared().index.read().oldest_within(bytes.saturating_add(bytes / 2));
+        let is_too_far = reader.latest().is_some_and(|(_, held)| held.version() < oldest);
+        // Code has no versions, so the held root may name what is about to go.
+        if is_too_far || !changes.dropped_codes.is_empty() {
+            reader.drop_held_roots();
         }
-        drop(index);
-        writer.find_holed_trees();
-        Ok(resumed)
+        writer.adopt_again(&changes, manifest, end);
+        reader.publish(writer.view());
+        writer.expire();
+        Ok(())
     }
 }
 
-/// Makes one write again, whose records are named by their places in the file with this number.
-fn adopt(mut changes: Changes, file: u32, commit: Commit, writer: &mut Writer, reader: &Reader) {
-    changes.dropped_codes.clone_from(&commit.dropped_codes);
-    // A root that was held before the stop must be held now. So this too is asked before the write, and
-    // allows for whole cells, which take up to half as much again as the changes that undid them then.
-    let bytes = writer.options().undo_bytes();
-    let oldest = writer.shared().index.read().oldest_within(bytes.saturating_add(bytes / 2));
-    let is_too_far = reader.latest().is_some_and(|(_, held)| held.version() < oldest);
-    // Code has no versions, so the held root may name what is about to go.
-    if is_too_far || !changes.dropped_codes.is_empty() {
-        reader.drop_held_roots();
-    }
-    writer.adopt_again(&changes, LogPosition { file, offset: 0 }, commit);
-    reader.publish(writer.view());
-    writer.expire();
+fn has(writer: &Writer, record: Location) -> Result<()> {
+    if writer.space().has(record) { Ok(()) } else { Err(lost(record)) }
 }
 
-/// Format 10 also has provisional writes with no base under them: a whole block that it could not check.
-/// They read as [`Moving`](crate::Position::Moving), which is not true of them, so an opening says what they are.
-pub(crate) fn keep_unchecked_block(
-    writer: &mut Writer,
-    maintenance: &mut Maintenance,
-) -> Result<()> {
-    maintenance.release_reserve(writer)?;
-    let meta = writer.meta().clone().after(Step::BeginTentative);
-    writer.apply(Changes::default(), meta, Durability::Now).map(drop)
+fn lost(record: Location) -> Error {
+    Error::Damaged(format!("the record at {} of its last heal cannot be read", record.start))
 }

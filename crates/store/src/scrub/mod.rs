@@ -1,7 +1,7 @@
 //! Reading all that any held root needs: slowly in a *scrub*, or at the disk's speed in a *check*.
 //!
-//! The index says what to read, so garbage is passed over. Only an opening reads any, and
-//! `rehearsal` scrubs that. What is written or moved meanwhile may be left out: the writer
+//! The index says what to read, so garbage is passed over. `rehearsal` scrubs what only an opening
+//! reads. What is written or moved meanwhile may be left out: the writer
 //! has just read it.
 //!
 //! Both read past the page cache. What the device has lost is written back, from parity or else from the cache.
@@ -111,7 +111,7 @@ impl Shared {
     /// It begins at a random round. A pass can take days, and otherwise a node that is restarted more
     /// often than that would never read the end of its store.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
-        self.try_dropped()?;
+        self.try_missing()?;
         if !kept_base::scrub_kept_base(&self.log, &go_on)? {
             return Ok(false);
         }
@@ -121,10 +121,10 @@ impl Shared {
             && self.scrub_rounds(0..first, &go_on)?.is_some())
     }
 
-    /// Asks for a repair if any of the records that the store has dropped are back.
-    pub(crate) fn try_dropped(&self) -> Result<()> {
-        let Some(dropped) = self.dropped.read().clone() else { return Ok(()) };
-        if dropped.is_any_back(&self.log)? {
+    /// Asks for a repair if the store has been set back, and what it could not read is back.
+    pub(crate) fn try_missing(&self) -> Result<()> {
+        let missing = self.missing.read().clone();
+        if missing.is_back(&self.log)? || (!missing.records.is_empty() && !missing.has_healed && self.blocks.is_any_sector_back()?) {
             return Err(Error::Damaged("it lacks records that can now be read again".into()));
         }
         Ok(())
@@ -150,7 +150,7 @@ impl Shared {
                 self.read_all(&round)?;
                 // Ever more seldom, since a bad sector can hold the device up for seconds.
                 if (rounds - wanted.start).is_power_of_two() {
-                    self.try_dropped()?;
+                    self.try_missing()?;
                 }
             }
             rounds += 1;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crate::files::Frozen;
-use crate::{Error, FileSystem, Options, Result, Store};
+use crate::{FileSystem, Options, Result, Store};
 
 /// What a store's parity is like on the device.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,10 +32,7 @@ impl Store {
     }
 
     fn open_on_device(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
-        let frozen = match Frozen::capture_closed(fs.clone(), dir) {
-            Err(Error::Locked) => Frozen::capture(fs, dir)?,
-            frozen => frozen?,
-        };
+        let frozen = Frozen::capture(fs, dir)?;
         let options = Options { read_only: true, ..Options::default() };
         Self::open_on(Arc::new(frozen.on_device()), dir, options)
     }

@@ -275,7 +275,7 @@ impl Store {
     pub(super) fn begin_file_with(&mut self, step: Step) -> Result<()> {
         // Whole files can be removed even from a full disk.
         self.writer.start_file()?;
-        self.provisional = self.provisional();
+        self.provisional_bytes = self.provisional_bytes();
         let meta = self.writer.meta().clone().after(step);
         self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }

@@ -1,20 +1,18 @@
 //! Dropping what cannot be read: an open store is mended, and one that does not open is repaired.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::map::B256Set;
 
 use super::Store;
-use crate::files::{Folder, LogPosition, Name};
-use crate::recovery::{self, LITTLE_BYTES, Reach, Repair, mend};
-use crate::scrub::Live;
+use crate::files::{Folder, Name};
+use crate::recovery::{self, Extent, LITTLE_BYTES, Loss, Repair, mend};
 use crate::{Error, FileSystem, Options, OsFileSystem, Result};
 
 impl Store {
     /// Repairs the store in `dir`, which must not be open, so that it opens again with all that
-    /// can still be read. It reads the whole store, and writes little more than its index.
+    /// can still be read. It reads the whole store, and writes little.
     /// It fails, and drops nothing, while the device reads nothing or if much would be lost.
     /// It gives up with an error as soon as `go_on` returns false, and can then be begun again.
     pub fn repair(
@@ -61,31 +59,30 @@ impl Store {
         self.reader.publish(self.writer.view());
         self.writer.expire();
         self.reader.checkpoint()?;
-        let log = &self.writer.shared().log;
-        let mut suspects = log.take_suspects();
-        let bad = mend::find_bad(self.writer.shared(), &suspects)?;
-        suspects.extend(log.take_suspects());
-        let repair = mend::report(&bad, &suspects);
+        let suspects = self.log().take_suspects();
+        let (loss, has_bad_held) = mend::find_loss(&self.writer, &suspects)?;
+        self.log().take_suspects();
+        let repair = Repair::of(&loss);
+        let is_sound = loss.pages.is_empty() && loss.codes.is_empty() && !has_bad_held;
         self.mended_bytes += repair.lost_bytes;
         if suspects.is_empty() || self.mended_bytes > LITTLE_BYTES {
             return Err(Error::Damaged("all of it has to be read, to find what is lost".into()));
         }
-        if bad.is_empty() && self.must_reopen() {
+        if is_sound && self.must_reopen() {
             return Err(Error::Io("its last writes have to be rolled back".into()));
         }
-        if bad.is_empty() {
+        if is_sound {
             return Ok(repair);
         }
-        // Only a closed store can take the first two steps of a repair.
+        // Only a closed store can go back to its kept checkpoint.
         if self.is_healing_over_base() || self.position().is_tentative() {
             return Err(Error::Damaged("its unfinished writes have to be rolled back".into()));
         }
-        if self.has_state_before(&bad, &suspects)? {
-            return Err(Error::Damaged("it may have to go back to an earlier state".into()));
+        if has_bad_held || !loss.pages.is_empty() {
+            self.reader.drop_held_roots();
         }
         // If that fails halfway, code may be gone that the held roots name.
-        self.drop_in_place(&bad, &repair).inspect_err(|_| self.reader.drop_held_roots())?;
-        self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
+        self.drop_in_place(loss, &repair).inspect_err(|_| self.reader.drop_held_roots())?;
         // The repair that follows cannot know what has gone here.
         self.redo_lost_writes().map_err(|error| match error {
             Error::Damaged(why) => Error::Damaged(format!("it has {repair}; and {why}")),
@@ -95,13 +92,10 @@ impl Store {
         Ok(repair)
     }
 
-    /// Drops `bad`, and the held roots that need any of it which no saved block has.
-    fn drop_in_place(&mut self, bad: &[Live], repair: &Repair) -> Result<()> {
-        if !bad.iter().all(|live| matches!(live, Live::Code(..))) {
-            self.reader.drop_held_roots();
-        }
+    /// Goes on without `loss`, and gives up the held roots that name any of its code which no saved block has.
+    fn drop_in_place(&mut self, loss: Loss, repair: &Repair) -> Result<()> {
         self.writer.allow_undo_log(0);
-        mend::drop_lost(&mut self.writer, repair)?;
+        loss.apply(&mut self.writer, &Extent::Near)?;
         self.restore_code()?;
         let index = self.writer.shared().index.read();
         let lost = B256Set::from_iter(index.codes().lacking(repair.lost_codes.iter()).copied());
@@ -114,27 +108,5 @@ impl Store {
         self.publish();
         self.writer.expire();
         Ok(())
-    }
-
-    /// Whether a repair could go back to before any of the `bad` pages was written. Code has no earlier state.
-    fn has_state_before(&self, bad: &[Live], suspects: &BTreeSet<LogPosition>) -> Result<bool> {
-        let mut places = BTreeSet::new();
-        let mut without_base = Vec::new();
-        for live in bad {
-            if let Live::Page(page) = live {
-                if suspects.contains(&page.stored.base().start) {
-                    without_base.push(*page);
-                }
-                places.extend(page.stored.records().map(|record| record.start));
-            }
-        }
-        let shared = self.writer.shared();
-        let Some(reach) = Reach::of(shared, self.position().head(), self.writer.meta())? else {
-            return Ok(false);
-        };
-        let damaged = &places & suspects;
-        Ok(!reach.states_before(&shared.log, &damaged)?.is_empty()
-            || reach.state_under_heal(&shared.log, &damaged)?.is_some()
-            || recovery::is_any_split_off(shared, &without_base)?)
     }
 }

@@ -6,7 +6,6 @@
 //! there may be no other copy of those. The heal then waits, for room or for the operator.
 
 use super::Store;
-use crate::files;
 use crate::index::Version;
 use crate::position::Step;
 use crate::write::{Changes, Durability, Layout};
@@ -49,21 +48,17 @@ impl Store {
         self.is_healing_over_base() && !self.must_reopen() && self.reader.latest().is_none()
     }
 
-    /// Where the log ended at the base of a heal.
-    pub(super) fn base_end(&self) -> files::LogPosition {
-        self.position().pinned_end().unwrap_or(self.provisional.start)
-    }
-
     /// Compacts a large heal's own garbage, if room is short for its next write of `bytes`. Returns whether
     /// that has made the plan void.
     pub(super) fn compact_beside_base(&mut self, bytes: u64) -> Result<bool> {
-        if !self.is_in_large_heal() || self.maintenance.can_wait_for(&self.writer, bytes) {
+        // The index log is not cleaned among provisional writes, and the next opening has to read all of it.
+        let is_log_long = self.position().is_provisional() && self.writer.is_cleaning_due(false);
+        if !self.is_in_large_heal() || (!is_log_long && self.maintenance.can_wait_for(&self.writer, bytes)) {
             return Ok(false);
         }
         let version = self.writer.version();
-        let end = self.base_end();
         if self.position().is_provisional() {
-            self.maintenance.pin_base(&mut self.writer, end)?;
+            self.maintenance.pin(&mut self.writer)?;
         } else if self.maintenance.has_disk_for(&self.writer, bytes) {
             // The step after each write sees to the size limit.
             return Ok(false);
@@ -78,7 +73,7 @@ impl Store {
     /// Lets all that the writes since the base have replaced be compacted.
     pub(super) fn give_up_base(&mut self) -> Result<()> {
         self.reader.drop_held_roots();
-        let meta = self.writer.meta().clone().after(Step::GiveUpBase);
+        let meta = self.writer.meta().clone().after(Step::GiveUp);
         self.writer.apply(Changes::default(), meta, Durability::Now).map(drop)
     }
 
@@ -91,7 +86,7 @@ impl Store {
 
     /// Fails with [`Error::NeedsRoom`] unless the base may be given up for a write of `bytes`.
     pub(super) fn ensure_base_may_go(&self, bytes: u64) -> Result<()> {
-        let is_kept = self.has_base() || self.writer.meta().dropped.is_some();
+        let is_kept = self.has_base() || self.position().is_set_back();
         if !is_kept || self.writer.may_give_up_base() {
             return Ok(());
         }
@@ -99,7 +94,7 @@ impl Store {
             + self.maintenance.kept_free_bytes(&self.writer)
             + self.writer.options().slack_bytes;
         Err(Error::NeedsRoom(RoomNeeded {
-            block: self.writer.kept_number().expect("it has a base, or has dropped records"),
+            block: self.base().expect("it keeps a base").number,
             least_bytes,
             most_bytes: least_bytes
                 .max(self.writer.options().disk_limit_bytes(self.stored_bytes())),

@@ -7,7 +7,8 @@ use super::Store;
 use super::blocks::BlockCost;
 use super::unchecked::Unchecked;
 use crate::files::{Folder, Frozen};
-use crate::recovery::{self, Opened, Provisional, Unfinished};
+use crate::maintenance::Maintenance;
+use crate::recovery::{self, Opened, Unfinished};
 use crate::write::{Layout, Restored};
 use crate::{Error, FileSystem, Options, OsFileSystem, Reader, Result};
 
@@ -28,19 +29,21 @@ impl Store {
         let folder = folder.with_sectors_of(options.parity_sector_bytes());
         let Opened {
             mut writer,
-            mut maintenance,
             unfinished,
             hides_heal,
             torn,
             has_unmarked_writes,
         } = recovery::open(&folder, options)?;
+        let mut maintenance = Maintenance::new(&writer)?;
         // A full disk must still open, to be compacted.
         writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
         let mut earlier = Vec::new();
         if !writer.options().read_only {
             writer.shared().proofs.measure(&folder);
             earlier = writer.restore_history()?;
-            recovery::list_unlisted_debts(&mut writer)?;
+            if unfinished.is_none() {
+                recovery::list_unlisted_debts(&mut writer)?;
+            }
         }
         let reader = Reader::new(writer.shared().clone(), writer.view(), writer.options().clone());
         for (restored, view) in earlier {
@@ -56,7 +59,7 @@ impl Store {
         reader.publish(writer.view());
         let mut store = Self {
             has_hidden_heal: hides_heal,
-            provisional: Provisional::default(),
+            provisional_bytes: 0,
             writer,
             maintenance,
             reader,
@@ -70,7 +73,7 @@ impl Store {
             cache_credit_bytes: 0,
             may_give_up: None,
         };
-        if unfinished.is_empty() {
+        if unfinished.is_none() {
             store.if_there_is_room(Self::drop_orphans_if_complete)?;
         }
         if let Some(head) = store.head() {
@@ -83,16 +86,14 @@ impl Store {
     }
 
     /// Takes up what the last run left unfinished, and applies again the blocks that damage has cost.
-    fn resume_writing(&mut self, unfinished: Unfinished) -> Result<()> {
+    fn resume_writing(&mut self, unfinished: Option<Unfinished>) -> Result<()> {
         self.drop_roots_without_room(0);
         self.publish_disk_use();
         self.unchecked.blocks = self.unchecked_blocks()?;
-        let has_base = self.has_base();
-        self.provisional = unfinished.resume(&mut self.writer, &self.reader)?;
-        if !has_base && self.has_base() {
-            recovery::keep_unchecked_block(&mut self.writer, &mut self.maintenance)?;
+        if let Some(unfinished) = unfinished {
+            self.provisional_bytes = unfinished.resume(&mut self.writer, &self.reader)?;
+            self.heal_bytes = self.provisional_bytes as usize;
         }
-        self.heal_bytes = self.provisional.disk_bytes as usize;
         self.if_there_is_room(Self::redo_lost_writes)?;
         self.hold_head();
         self.refill_header_log();
@@ -111,19 +112,15 @@ impl Store {
 
     /// Fails with [`Error::Full`] if this opening had no room to finish its recovery. The store is then good
     /// only for [making room](Self::recover_room), and has to be opened again.
-    /// Fails with [`Error::Damaged`] if a repair can take back records that have been dropped.
+    /// Fails with [`Error::Damaged`] if a repair can take back records that were missing.
     pub fn ensure_recovered(&self) -> Result<()> {
-        if self.lacked_room { Err(Error::Full) } else { self.writer.shared().try_dropped() }
+        if self.lacked_room { Err(Error::Full) } else { self.writer.shared().try_missing() }
     }
 
     /// Opens a store for reading only, whether or not another process has it open. It stays as it
     /// is now, and holds no lock: a writer may come and go meanwhile.
     pub fn open_to_read(dir: impl AsRef<Path>) -> Result<Self> {
-        let options = Options { read_only: true, ..Options::default() };
-        match Frozen::capture_closed(Arc::new(OsFileSystem), dir.as_ref()) {
-            Err(Error::Locked) => Self::open_while_in_use(dir),
-            frozen => Self::open_on(Arc::new(frozen?), dir, options),
-        }
+        Self::open_while_in_use(dir)
     }
 
     /// Opens, for reading only, a store that another process has open. It is as that process had last

@@ -4,8 +4,6 @@
 //! cannot hold both, they take the place of a base that [may go](super::heal_room), and the store compacts between
 //! them. A validator's never do that.
 
-use std::collections::BTreeSet;
-
 use larkspur_chain::TrustedHeader;
 
 use super::{Store, Written};
@@ -117,7 +115,7 @@ impl Store {
         }
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
-            let bytes = changes.records.len() as u64;
+            let bytes = changes.disk_bytes();
             if !is_large && self.compact_beside_base(bytes)? {
                 continue;
             }
@@ -196,10 +194,7 @@ impl Store {
     }
 
     fn leaves_no_debt(&self, changes: &Changes) -> bool {
-        let changed = BTreeSet::from_iter(changes.debts.iter().map(|it| &it.account));
-        changes.debts.iter().all(|it| it.debt.is_none())
-            && self.debts().all(|(account, _)| changed.contains(account))
-            && self.writer.meta().unlisted.is_empty()
+        !changes.leave_debts(self.writer.debts()) && self.writer.meta().unlisted.is_empty()
     }
 
     /// With `is_large` it stands for blocks that one checked write would have applied, had it fitted. It
@@ -219,7 +214,7 @@ impl Store {
     /// Whether `bytes` may be written after the provisional writes. A usual write is always tried: if that
     /// fills the disk, something else has taken its room, and the node waits for more.
     pub(super) fn fits(&self, bytes: u64) -> bool {
-        self.provisional().disk_bytes + bytes <= self.writer.options().usual_write_bytes()
+        self.provisional_bytes() + bytes <= self.writer.options().usual_write_bytes()
             || bytes <= self.maintenance.room_bytes(&self.writer)
     }
 

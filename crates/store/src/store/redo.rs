@@ -3,14 +3,18 @@
 //! Code is written if it has a hash that is owed. Leaves are written only if that is seen to give a declared root.
 
 use alloy_primitives::keccak256;
-use larkspur_chain::{BlockBody, BlockChanges};
+use larkspur_chain::{BlockBody, BlockChanges, TrustedHeader};
 use larkspur_trie::Proven;
 
 use super::Store;
 use super::pieces::Goal;
 use crate::Result;
-use crate::recovery::{blocks_that_restore, list_unlisted_debts};
+use crate::recovery::list_unlisted_debts;
 use crate::write::{Durability, WriteSet, plan};
+
+/// How many of the last blocks are tried, in turn. Damage is likeliest in the newest writes, and each
+/// block that is applied again has all of its deltas written again.
+const COUNTS: [u64; 3] = [8, 128, u64::MAX];
 
 impl Store {
     /// Makes a store that has lost records complete again, if its saved blocks are enough for that.
@@ -19,9 +23,8 @@ impl Store {
             self.restore_code()?;
         }
         for header in [self.lost_base(), self.base()].into_iter().flatten() {
-            let log = &self.writer.shared().blocks;
             if self.has_lost_records()
-                && let Some(blocks) = blocks_that_restore(&header, log, |it| self.root_after(it))?
+                && let Some(blocks) = self.blocks_that_restore(&header)?
             {
                 let count = blocks.len();
                 tracing::info!("applying {count} saved blocks again, in place of lost records");
@@ -29,6 +32,22 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// The last saved blocks up to `header` that give its root, if there are such. Blocks say what each leaf becomes. So
+    /// applying again all those since the version that a page has gone back to makes it right, and changes no other.
+    fn blocks_that_restore(&self, header: &TrustedHeader) -> Result<Option<Vec<BlockBody>>> {
+        for count in COUNTS {
+            let line = self.blocks_up_to(header, count)?.into_iter();
+            let blocks = Vec::from_iter(line.filter_map(|it| BlockBody::new(&it.signed, it.block).ok()));
+            if !blocks.is_empty() && self.root_after(&blocks)? == Some(header.root) {
+                return Ok(Some(blocks));
+            }
+            if (blocks.len() as u64) < count {
+                break;
+            }
+        }
+        Ok(None)
     }
 
     /// Writes the owed code that any saved block has. That may bring more debts to light.

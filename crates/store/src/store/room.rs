@@ -27,7 +27,7 @@ impl Store {
     pub(super) fn prepare_with_room(&mut self, blocks: &[impl BlockChanges]) -> Result<Prepared> {
         self.layout = Layout::Usual;
         let prepared = self.prepare(blocks)?;
-        let bytes = prepared.changes.records.len() as u64;
+        let bytes = prepared.changes.disk_bytes();
         if !self.may_pass_limit(bytes) {
             return Ok(prepared);
         }
@@ -146,7 +146,7 @@ impl Store {
         let mut pieces = 0u64;
         self.for_each_portion(blocks, |set| {
             self.plan_pieces(set, |changes| {
-                cost.bytes += changes.records.len() as u64;
+                cost.bytes += changes.disk_bytes();
                 pieces += 1;
                 cost.added_bytes += changes.added_bytes;
                 cost.merged.extend(changes.merged);
@@ -179,7 +179,7 @@ impl Store {
     }
 }
 
-/// A plan leaves out its commit and the copies of its clear records. Nor does the plan of a piece
+/// A plan leaves out its manifest. Nor does the plan of a piece
 /// know what the pieces before it will have done to its pages.
 fn with_margin(planned_bytes: u64) -> u64 {
     planned_bytes + planned_bytes / 4

@@ -1,6 +1,6 @@
 //! What a store keeps in its [block log](crate::block_log): blocks, and how far it has been.
 //!
-//! The [`Anchor`] rises after the write that moves the base, and until then the mark's note is the second witness.
+//! The [`Anchor`] rises after the write that moves the base, and until then the manifest is the second witness.
 //! It is given up before such a write, so that no crash leaves it on a chain that the store has left.
 
 use std::ops::RangeBounds;
@@ -116,13 +116,9 @@ impl Store {
         Ok(line.filter(|it| it.number < last.number).chain([**last]).collect())
     }
 
-    /// The anchor, with what the log knows: its base, and the floor that it had when it dropped records.
+    /// The anchor, with the base that the manifest has.
     fn anchor(&self) -> Anchor {
-        let dropped =
-            self.writer.meta().dropped.as_ref().filter(|it| !it.is_given_up(self.block_log()));
-        let floor = dropped.and_then(|it| it.floor.as_ref());
-        let anchor = floor.into_iter().fold(self.block_log().floor(), Anchor::raised_to);
-        self.base().iter().fold(anchor, Anchor::opened_at)
+        self.base().iter().fold(self.block_log().floor(), Anchor::opened_at)
     }
 
     /// The anchor of a store that has just got to its base.

@@ -131,7 +131,7 @@ impl Store {
     /// Makes the next writes provisional, if there is room for `bytes` of them. No garbage can go meanwhile, so all
     /// of it goes first.
     fn begin_tentative(&mut self, bytes: u64) -> Result<()> {
-        if self.position().is_tentative() || self.has_lost_records() {
+        if self.position().kept().is_some() || self.has_lost_records() {
             return Ok(());
         }
         self.maintenance.compact_for(&mut self.writer, u64::MAX)?;
@@ -150,7 +150,7 @@ impl Store {
         }
         let version = self.writer.version();
         if self.position().is_provisional() {
-            self.maintenance.pin_base(&mut self.writer, self.provisional.start)?;
+            self.maintenance.pin(&mut self.writer)?;
         }
         self.maintenance.compact_for(&mut self.writer, bytes)?;
         // The next block is saved after this write.

@@ -3,12 +3,10 @@
 use super::Store;
 use crate::error::require;
 use crate::index::Version;
-use crate::meta::Meta;
-use crate::write::{Changes, Durability};
 use crate::{DiskUse, Result};
 
 impl Store {
-    /// Does a step of compaction, of repacking, of collecting code and of writing the index, as every write does.
+    /// Does a step of compaction, of repacking, of collecting code and of cleaning the index log, as every write does.
     /// Call it while there is nothing to write, for as long as it returns true.
     pub fn maintain(&mut self) -> Result<bool> {
         self.publish();
@@ -38,8 +36,8 @@ impl Store {
         }
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
         let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
-        let lost_root = self.writer.meta().dropped.as_ref().and(self.writer.kept_number());
-        self.writer.shared().log.set_kept_base(self.unheld_base().map(|_| self.base_end()));
+        let lost_root = self.base().filter(|_| self.position().is_set_back()).map(|base| base.number);
+        self.log().set_kept_base(self.unheld_base().and(self.writer.kept()).map(|kept| kept.pages_end));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
         self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root, lost_root });
@@ -65,7 +63,7 @@ impl Store {
         }
         if self.position().is_provisional() {
             self.reader.drop_held_roots();
-        } else if self.position().pinned_end().is_some() {
+        } else if self.position().is_pinned() && (!self.position().is_set_back() || self.writer.may_give_up_base()) {
             self.maintenance.release_reserve(&self.writer)?;
             self.give_up_base()?;
         }
@@ -80,20 +78,17 @@ impl Store {
         // A quota does not show in the free room.
         self.reader.drop_roots_before(Version::MAX);
         self.writer.allow_undo_log(0);
-        let is_small = self.provisional.disk_bytes <= self.writer.options().usual_write_bytes();
-        let waits_for_dropped =
-            self.writer.meta().dropped.is_some() && !self.writer.may_give_up_base();
+        let is_small = self.provisional_bytes <= self.writer.options().usual_write_bytes();
         if self.position().is_provisional() {
             if is_small || !go_on() {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;
-        } else if waits_for_dropped && self.lacked_room && self.has_lost_records() {
+        } else if self.position().is_set_back() && self.lacked_room {
             // The saved blocks have what it lacks, and it needs only the room to write that.
             self.maintenance.release_reserve(&self.writer)?;
-            let meta = Meta { dropped: None, ..self.writer.meta().clone() };
-            self.writer.apply(Changes::default(), meta, Durability::Now)?;
-        } else if waits_for_dropped || self.position().pinned_end().is_some() {
+            self.give_up_base()?;
+        } else if self.position().is_pinned() {
             self.maintenance.reclaim(&mut self.writer, &go_on)?;
             // A compaction that has been cut short does not show that the base has to go.
             if !go_on()
@@ -104,28 +99,5 @@ impl Store {
             self.ensure_base_may_go(0)?;
         }
         self.reclaim_while(&go_on)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_trie::Proven;
-
-    use crate::{Options, Store};
-
-    #[test]
-    fn maintenance_rests_while_a_snapshot_waits_for_a_clone() {
-        let dir = tempfile::tempdir().unwrap();
-        let options = Options { file_bytes: 2_000, ..Options::default() };
-        let mut store = Store::open(dir.path(), options).unwrap();
-        let shared = store.writer.shared().clone();
-        let clone = shared.log.try_lock_names().unwrap();
-        store.write(&Proven::from_codes(vec![vec![1; 20_000].into()])).unwrap();
-        assert!((0..100).any(|_| !store.maintain().unwrap()));
-        assert!(!dir.path().join("index").exists());
-
-        drop(clone);
-        while store.maintain().unwrap() {}
-        assert!(dir.path().join("index").exists());
     }
 }

@@ -9,7 +9,7 @@ use super::{Prepared, Store, Written};
 use crate::error::require;
 use crate::meta::Meta;
 use crate::position::{Progress, Step};
-use crate::recovery::{self, Provisional};
+use crate::recovery;
 use crate::write::{
     Changes, Durability, Portions, StorageRoots, WriteSet, plan_piece, plan_portions,
 };
@@ -75,11 +75,11 @@ impl Store {
             self.reader.drop_held_roots();
         }
         let holds_roots = self.reader.latest().is_some();
-        self.provisional = self.provisional().with(&changes);
+        self.provisional_bytes = self.provisional_bytes() + changes.disk_bytes();
         let keeps_base = keeps_base
             || self.must_reopen()
             || holds_roots
-            || self.keeps_base_beside(changes.records.len() as u64);
+            || self.keeps_base_beside(changes.disk_bytes());
         let durability = if holds_roots { Durability::Now } else { least };
         let meta = meta.after(Step::Write { keeps_base, progress });
         let mut debts = self.writer.apply(changes, meta, durability)?;
@@ -93,14 +93,9 @@ impl Store {
         Ok(self.written(debts, durability == Durability::Now))
     }
 
-    /// The provisional writes so far.
-    pub(super) fn provisional(&self) -> Provisional {
-        if self.position().is_provisional() {
-            self.provisional
-        } else {
-            let start = self.writer.shared().log.end();
-            Provisional { start, disk_bytes: 0 }
-        }
+    /// The size of the provisional writes so far.
+    pub(super) fn provisional_bytes(&self) -> u64 {
+        if self.position().is_provisional() { self.provisional_bytes } else { 0 }
     }
 
     /// Whether a heal has written more than it may while roots are held, or takes more memory to undo.
@@ -129,7 +124,7 @@ impl Store {
         } else {
             return Err(Error::TooLarge);
         };
-        Ok(Prepared { after: (self.writer.version(), self.writer.last_commit()), changes, meta })
+        Ok(Prepared { after: self.writer.stamp(), changes, meta })
     }
 
     /// Makes prepared blocks durable, and then holds their root as `header`'s.
@@ -152,11 +147,11 @@ impl Store {
     pub fn replace_head(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
         let Prepared { after, changes, mut meta } = prepared;
         let is_current =
-            after == (self.writer.version(), self.writer.last_commit()) && self.head().is_some();
+            after.ptr_eq(&self.writer.stamp()) && self.head().is_some();
         if !is_current || meta.root != header.root || !changes.debts.is_empty() {
             return Err(Error::Incomplete(header.root));
         }
-        if !self.fits(changes.records.len() as u64) {
+        if !self.fits(changes.disk_bytes()) {
             return Err(Error::TooLarge);
         }
         meta.checked.add(self.position().base(), &header);
@@ -168,7 +163,6 @@ impl Store {
         if !self.is_complete_at(header.root) {
             return Err(Error::Incomplete(header.root));
         }
-        self.writer.forget_filled_holes();
         self.write_complete(Changes::default(), self.writer.meta().clone(), header).map(drop)
     }
 

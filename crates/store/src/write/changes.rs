@@ -1,15 +1,17 @@
 //! A write that has been worked out and not yet made.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
-use crate::code::put_code;
+use crate::code::{is_small_code, put_code};
+use crate::debts::Debts;
 use crate::files::{Location, Log, LogPosition, RecordKind, Records};
 use crate::index::{Cell, HeldPage, IndexedPage};
-use crate::pages::{Heading, Holes, RawPage, Stored, put_clear, put_empty_delta, read_delta};
+use crate::index_log::{Counts, Entries, Entry};
+use crate::pages::{Heading, RawPage, Stored, put_empty_delta, read_delta};
 use crate::{DebtChange, Result};
 
 /// What a path holds after a write. A `record` is a place in [`Changes::records`].
@@ -22,10 +24,6 @@ pub(crate) enum Content {
 }
 
 impl Content {
-    pub(super) fn record(&self) -> Option<Range<usize>> {
-        if let Self::Page { record, .. } = self { Some(record.clone()) } else { None }
-    }
-
     /// Its cell in the index, once the records have been written at `start`.
     pub(crate) fn cell(&self, start: LogPosition) -> Cell {
         let Self::Page { node, base, record } = self else { return Cell::Empty };
@@ -73,8 +71,10 @@ impl HeldCopy {
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
     pub records: Records,
-    /// Where in those the first clear record starts.
-    pub first_clear: Option<usize>,
+    /// Cells that go back to records which are in the log already, or are emptied. They are set before `pages`.
+    pub restored: Vec<(Tree, Path, Cell)>,
+    /// The records that cannot be read, for which that is done.
+    pub missing: Vec<Location>,
     pub pages: Vec<PageChange>,
     pub reverts: Vec<u8>,
     pub held_copies: Vec<HeldCopy>,
@@ -105,59 +105,50 @@ impl Changes {
         self.records.len() + self.reverts.len()
     }
 
+    /// About what they take on the disk, with both copies of their entries.
+    pub(crate) fn disk_bytes(&self) -> u64 {
+        let is_small = |(_, at): &&(B256, Range<usize>)| is_small_code(LogPosition::default().locate(at.clone()));
+        let small_codes = self.codes.iter().filter(is_small).count();
+        let counts = Counts {
+            pages: (self.pages.len() + self.restored.len()) as u64,
+            large_codes: (self.codes.len() - small_codes + self.dropped_codes.len()) as u64,
+            small_codes: small_codes as u64,
+            debts: self.debts.len() as u64,
+            missing: self.missing.len() as u64,
+        };
+        self.records.len() as u64 + 2 * counts.weight()
+    }
+
     /// Drops all that is under a path.
     pub(crate) fn clear(&mut self, tree: Tree, path: Path) {
-        self.first_clear.get_or_insert(self.records.len());
-        put_clear(tree, &path, &mut self.records);
         self.pages.push(PageChange { tree, path, content: Content::Empty, revert: None });
     }
 
-    /// What goes before its records: a copy of each clear record, at least `gap_bytes` from that.
-    /// So one bad sector cannot bring pages back, and thereby cost a root that is sound.
-    pub(super) fn spare_clears(&self, gap_bytes: usize) -> Records {
-        let mut records = Records::default();
-        let Some(first_clear) = self.first_clear else { return records };
-        for page in self.pages.iter().filter(|page| matches!(page.content, Content::Empty)) {
-            put_clear(page.tree, &page.path, &mut records);
+    /// What the index log has to say of them, once their records are at `start` in a store that has these `debts`.
+    pub(super) fn entries(&self, start: LogPosition, debts: &Debts) -> Entries {
+        let mut entries = Entries::default();
+        let written = self.pages.iter().map(|page| (page.tree, page.path, page.content.cell(start)));
+        for (tree, path, cell) in self.restored.iter().copied().chain(written) {
+            entries.push(&Entry::Cell(tree, path, cell));
         }
-        records.pad(gap_bytes.saturating_sub(first_clear));
-        records
+        entries.push_codes(self.codes.iter().map(|(hash, at)| (start.locate(at.clone()), *hash)).collect());
+        for hash in &self.dropped_codes {
+            entries.push(&Entry::Code(*hash, None));
+        }
+        for DebtChange { account, debt, .. } in &self.debts {
+            if debts.get(account) != debt.as_ref() {
+                entries.push(&Entry::Debt(*account, debt.clone()));
+            }
+        }
+        self.missing.iter().for_each(|record| entries.push(&Entry::Missing(*record)));
+        entries
     }
 
-    /// Has the records of some of [`Self::pages`] name holes.
-    pub(super) fn put_holes(&mut self, holes: &BTreeMap<usize, Holes>) {
-        if holes.is_empty() {
-            return;
-        }
-        let mut additions = Vec::from_iter(holes.iter().map(|(at, holes)| {
-            let mut bytes = Vec::new();
-            holes.put(&mut bytes);
-            (self.pages[*at].content.record().expect("it is a page"), bytes)
-        }));
-        additions.sort_by_key(|(record, _)| record.start);
-        self.records.prepend(&additions);
-
-        let mut added_bytes = vec![0];
-        for (at, (_, bytes)) in additions.iter().enumerate() {
-            added_bytes.push(added_bytes[at] + bytes.len());
-        }
-        let moved = |at: usize| at + added_bytes[additions.partition_point(|it| it.0.start < at)];
-        let shift = |record: &mut Range<usize>| *record = moved(record.start)..moved(record.end);
-        for page in &mut self.pages {
-            if let Content::Page { record, .. } = &mut page.content {
-                shift(record);
-            }
-        }
-        for copy in &mut self.held_copies {
-            shift(&mut copy.base);
-            if let Some(delta) = &mut copy.delta {
-                shift(delta);
-            }
-        }
-        for (_, record) in &mut self.codes {
-            shift(record);
-        }
-        self.first_clear = self.first_clear.map(moved);
+    /// Whether any debt is open after them, in a store that has these `debts`.
+    pub(crate) fn leave_debts(&self, debts: &Debts) -> bool {
+        let changed = BTreeSet::from_iter(self.debts.iter().map(|it| &it.account));
+        self.debts.iter().any(|it| it.debt.is_some())
+            || debts.iter().any(|(account, _)| !changed.contains(account))
     }
 
     /// Writes the delta of `page` again, or one that changes nothing if it has none.
@@ -208,9 +199,6 @@ impl Changes {
         }
         for (_, record) in &mut other.codes {
             shift(record, self.records.len());
-        }
-        if let Some(first_clear) = other.first_clear {
-            self.first_clear.get_or_insert(self.records.len() + first_clear);
         }
         self.codes.extend(other.codes);
         self.records.append(other.records);

@@ -27,7 +27,7 @@ pub(crate) struct FileUse {
     pub live_bytes: u64,
     /// Whether a clone has it too, when that was last looked at.
     pub is_shared: bool,
-    /// Whether a pinned base needs it. All of it then stays, and none counts as garbage.
+    /// Whether a pinned checkpoint needs it. All of it then stays, and none counts as garbage.
     pub is_pinned: bool,
 }
 
@@ -49,22 +49,24 @@ pub(crate) struct Space {
     /// How many pages and codes the index has, and how many of those are small codes.
     entries: u64,
     small_codes: u64,
+    /// A record that an opening has found to lie in none of them.
+    lost: Option<LogPosition>,
 }
 
 impl Space {
-    /// Measures the files of a store that is being opened. Fails if a record is not in them.
+    /// Measures the files of a store that is being opened.
     pub(crate) fn measure(log: &Log, index: &Index) -> Result<Self> {
         let mut space = Self::default();
         for (number, file) in log.files() {
             space.files.insert(number, FileUse { bytes: file.size()?, ..FileUse::default() });
         }
-        let mut lost = None;
         let mut pages = 0;
-        let mut add = |record: Location| match space.files.get(&record.start.file) {
-            Some(file) if record.end() <= file.bytes && record.bytes() <= file.garbage_bytes() => {
-                space.add(record)
+        let mut add = |record: Location| {
+            let file = space.files.entry(record.start.file).or_default();
+            if record.end() > file.bytes || record.bytes() > file.garbage_bytes() {
+                space.lost = Some(record.start);
             }
-            _ => lost = Some(record.start),
+            space.add(record);
         };
         for (tree, root) in index.trees(Tree::Accounts) {
             pages_under(index, (tree, Path::ROOT), root, |page| {
@@ -73,13 +75,15 @@ impl Space {
             });
         }
         index.codes().values().copied().for_each(add);
-        if let Some(lost) = lost {
-            return Err(Error::Damaged(format!("the record at {lost} is missing")));
-        }
         space.entries = pages + index.codes().len() as u64;
         space.small_codes = index.codes().values().filter(|it| is_small_code(**it)).count() as u64;
         space.look_for_clones(log)?;
         Ok(space)
+    }
+
+    /// Fails if a record of the index was not in them.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.lost.map_or(Ok(()), |lost| Err(Error::Damaged(format!("the record at {lost} is missing"))))
     }
 
     /// Pins the files up to `end`, and no others.

@@ -1,10 +1,10 @@
 //! Making planned changes: the one place where the log grows and the index changes.
 //!
-//! A write is its records and then one commit record, so a crash leaves all of it or
-//! none. Readers see it only once the index has all of it.
+//! A write is its records, their entries in the index log, and then one manifest. The [sync](crate::files::Log::sync)
+//! commits it, so a crash leaves all of it or none. Readers see it only once the index has all of it.
 
-use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
@@ -12,24 +12,20 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
 use super::changes::{Changes, PageChange};
-use super::deletions::CarriedDeletions;
 use super::flat::flat_bytes_of_pages;
-use super::holes::HoledTrees;
 use super::space::Space;
 use super::undo_log::{LoggedWrite, Restored, UndoLog};
 use crate::debts::Debts;
-use crate::files::{Cache, LogPosition, Note};
+use crate::files::{Cache, Location, Log, LogPosition};
 use crate::index::{Cell, Undo, Version, pages_under};
-use crate::meta::{AccountDebt, Commit, Meta};
+use crate::index_log::{Checkpoint, IndexLog, Manifest, State};
+use crate::meta::Meta;
 use crate::read::View;
-use crate::shared::Shared;
+use crate::shared::{Missing, Shared};
 use crate::{DebtChange, Error, Options, Result};
 
 /// Cells that are set under one lock of the index. A reader waits for at most this many.
 const SET_TOGETHER: usize = 64;
-
-/// Deltas that one write renews, so that it takes a few megabytes at most.
-const RENEWED_TOGETHER: usize = 1024;
 
 /// When a write becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,22 +38,23 @@ pub(crate) enum Durability {
     LaterQueued,
     /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
     LaterInBulk,
+    /// It has no manifest, and so counts only together with the next write.
+    WithNext,
 }
 
 /// The state of a store that only its writing thread changes.
 pub(crate) struct Writer {
     options: Options,
     shared: Arc<Shared>,
-    meta: Meta,
-    /// See [`Commit::previous`].
-    last_commit: u64,
+    /// That of the last write, and the checkpoint of the last that had a manifest.
+    pub(super) manifest: Manifest,
+    pub(super) checkpoint: Checkpoint,
+    pub(super) index_log: IndexLog,
     debts: Debts,
+    /// The records of a kept checkpoint that could not be read.
+    pub(super) missing: BTreeSet<Location>,
     space: Space,
     undo_log: UndoLog,
-    deletions: CarriedDeletions,
-    holed_trees: HoledTrees,
-    /// Whether [`Self::name_all_holes`] has been done in this opening.
-    has_named_all_holes: bool,
     /// The newest version, and those before it from the oldest that a view may still be reading.
     versions: VecDeque<Arc<Version>>,
     /// While code is being collected, the code that writes have named since that last took note.
@@ -67,50 +64,33 @@ pub(crate) struct Writer {
     /// The size of all writes since the store was opened, and of the last.
     written_bytes: u64,
     last_write_bytes: u64,
-    /// Whether the next write is the first after one that the opening has left out.
-    follows_torn_write: bool,
 }
 
 impl Writer {
-    pub(crate) fn new(
-        options: Options,
-        shared: Shared,
-        meta: Meta,
-        last_commit: u64,
-        debts: Debts,
-    ) -> Result<Self> {
-        let mut space = Space::measure(&shared.log, &shared.index.read())?;
-        space.pin(meta.position.pinned_end());
-        shared.index.write().hide(&meta.orphans);
-        let versions = VecDeque::from([Arc::new(shared.index.read().version())]);
-        let end = shared.log.end();
-        let follows_torn_write = space
-            .files()
-            .any(|(number, file)| number == end.file && file.bytes > end.offset.into());
-        let holed_trees = HoledTrees::of(&shared.index.read());
-        let meta = meta.compared(&debts);
-        if !options.read_only {
-            shared.dropped.write().clone_from(&meta.dropped);
-        }
-        let shared = Arc::new(shared);
-        Ok(Self {
-            undo_log: UndoLog::new(&shared.log, &options),
+    /// The writer of a store that has this `state`.
+    pub(crate) fn new(options: Options, log: Log, state: State) -> Result<Self> {
+        let State { mut index, debts, missing, manifest, end, weights, .. } = state;
+        let space = Space::measure(&log, &index)?;
+        index.hide(&manifest.meta.orphans);
+        let versions = VecDeque::from([Arc::new(index.version())]);
+        let mut writer = Self {
+            undo_log: UndoLog::new(&log, &options),
+            shared: Arc::new(Shared::new(log, index, &options)),
             options,
-            shared,
-            meta,
-            last_commit,
+            checkpoint: manifest.checkpoint(end),
+            manifest,
+            index_log: IndexLog::new(weights),
             debts,
+            missing,
             space,
-            deletions: CarriedDeletions::default(),
-            holed_trees,
-            has_named_all_holes: false,
             versions,
             named_codes: None,
             released_codes: B256Set::default(),
             written_bytes: 0,
             last_write_bytes: 0,
-            follows_torn_write,
-        })
+        };
+        writer.follow_position(true);
+        Ok(writer)
     }
 
     pub(crate) fn options(&self) -> &Options {
@@ -122,26 +102,29 @@ impl Writer {
     }
 
     pub(crate) fn meta(&self) -> &Meta {
-        &self.meta
+        &self.manifest.meta
+    }
+
+    /// The checkpoint of its last manifest.
+    pub(crate) fn checkpoint(&self) -> Checkpoint {
+        self.checkpoint
+    }
+
+    /// The earlier one that its position keeps, if any.
+    pub(crate) fn kept(&self) -> Option<Checkpoint> {
+        self.manifest.kept
     }
 
     /// Whether a disk that is too small may cost the base. It may not if this node has confirmed blocks, of which
     /// there may be no other copy, until the operator says so. A node that cannot tell has confirmed blocks.
     pub(crate) fn may_give_up_base(&self) -> bool {
-        let has_confirmed = self.shared.blocks.has_confirmed()
-            || self.meta.dropped.as_ref().is_some_and(|dropped| dropped.has_failed_block_log());
-        !has_confirmed || self.kept_number().is_some_and(|it| Some(it) == self.options.give_up_root)
-    }
-
-    /// The number of the block whose files it keeps: the one that damage has cost, or else the base.
-    pub(crate) fn kept_number(&self) -> Option<u64> {
-        let lost = self.meta.dropped.as_ref().map(|dropped| dropped.reached());
-        lost.max(self.meta.position.base().map(|base| base.number))
+        let number = self.meta().position.base().map(|base| base.number);
+        !self.shared.blocks.has_confirmed() || (number.is_some() && number == self.options.give_up_root)
     }
 
     /// Whether damage has cost some of the state, and that is not back yet.
     pub(crate) fn is_set_back(&self) -> bool {
-        let position = &self.meta.position;
+        let position = &self.meta().position;
         // Only damage puts a base below the floor.
         let is_below_floor = |base: &TrustedHeader| {
             self.shared.blocks.floor().declared.is_some_and(|it| it.number > base.number)
@@ -149,8 +132,9 @@ impl Writer {
         position.has_lost_records() || position.base().is_some_and(is_below_floor)
     }
 
-    pub(crate) fn last_commit(&self) -> u64 {
-        self.last_commit
+    /// Tells its newest version from every other, also of another store.
+    pub(crate) fn stamp(&self) -> Weak<Version> {
+        Arc::downgrade(self.newest())
     }
 
     pub(crate) fn debts(&self) -> &Debts {
@@ -179,14 +163,14 @@ impl Writer {
 
     /// The store as it is now. It stays readable for as long as the view is kept.
     pub(crate) fn view(&self) -> View {
-        View::new(self.shared.clone(), self.newest().clone(), self.meta.stored_bytes)
+        View::new(self.shared.clone(), self.newest().clone(), self.meta().stored_bytes)
     }
 
     /// Takes in the undo log of a store that has just been opened. Returns the earlier versions
     /// that can be read again, oldest first.
     pub(crate) fn restore_history(&mut self) -> Result<Vec<(Restored, View)>> {
         let earlier =
-            self.undo_log.restore(&self.shared, &self.space, &self.meta, &self.options)?;
+            self.undo_log.restore(&self.shared, &self.space, &self.manifest.meta, &self.options)?;
         let index = self.shared.index.read();
         let mut views = Vec::new();
         if index.version() != self.version() {
@@ -213,15 +197,20 @@ impl Writer {
         &self.undo_log
     }
 
+    /// The size of the log of pages and of the index log.
+    fn log_bytes(&self) -> u64 {
+        self.space.bytes() + self.index_bytes()
+    }
+
     /// Lets the undo log take `bytes`, less what is written to the log from now on.
     pub(crate) fn allow_undo_log(&mut self, bytes: u64) {
-        let log_bytes = self.space.bytes();
+        let log_bytes = self.log_bytes();
         self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
     }
 
     /// Lets the block log take `bytes` beyond its part of the slack, and keep what may bring lost records back.
     pub(crate) fn allow_old_blocks(&self, mut bytes: u64) -> Result<()> {
-        if self.meta.position.has_lost_records() {
+        if self.meta().position.has_lost_records() {
             bytes = bytes.max(self.shared.blocks.extra_bytes_for_recovery());
         }
         self.shared.blocks.allow_extra(bytes)
@@ -264,67 +253,52 @@ impl Writer {
         durability: Durability,
     ) -> Result<Vec<DebtChange>> {
         self.ensure_writable()?;
-        let log = &self.shared.log;
-        self.holed_trees.name_holes((log, &self.shared.index.read()), &mut changes)?;
-        let mut records = changes.spare_clears(self.options.sector_bytes());
-        let spare_bytes = records.len() as u64;
-        records.append(std::mem::take(&mut changes.records));
-        // Among a repair's commits, a copy says that its snapshot was begun.
-        if !self.meta.repairing {
-            self.deletions.carry(&mut records);
-        }
-        // Only the new file's header, and this commit, say that the torn write is no part of the log.
-        if std::mem::take(&mut self.follows_torn_write) {
-            records.pad(self.options.sector_bytes().saturating_sub(records.len()));
-        }
-        let mut commit = self.commit_for(&changes, meta);
-        commit.meta = commit.meta.with_genesis(&self.meta, self.options.genesis);
-        let mut digest = commit.put(&mut records);
-        // Only a commit says which header the pages belong to, so one that moves the base has a copy.
-        if commit.meta.position.base() != self.meta.position.base() {
-            digest = commit.put_copy(digest, &mut records);
-        }
-        self.last_write_bytes = records.len() as u64;
+        let shared = self.shared.clone();
+        let log = &shared.log;
+        let mut manifest = self.manifest_after(&changes, meta);
+        self.last_write_bytes = changes.disk_bytes();
         self.written_bytes += self.last_write_bytes;
-        let is_bulk = durability == Durability::LaterInBulk;
-        let file_bytes = if is_bulk {
-            self.space.bulk_file_bytes(&self.options)
-        } else {
-            self.space.file_bytes(&self.options)
-        };
-        let log_bytes = self.space.bytes() + self.last_write_bytes;
+        let log_bytes = self.log_bytes() + self.last_write_bytes;
         self.undo_log.make_way_for(log_bytes);
-        let queued = match durability {
-            Durability::Now | Durability::Later => None,
-            Durability::LaterQueued => Some(Cache::Fill),
-            Durability::LaterInBulk => Some(Cache::Bypass),
-        };
-        let start = log.append(records, file_bytes, queued, |note, end| {
-            note_commit(note, &commit.meta, end)
-        })?;
-        let start = start.after(spare_bytes);
-        // From here on the write outlasts a kill, and a kill is likeliest during the sync.
-        let write = LoggedWrite { changes: &changes, start, before: &self.meta, commit: &commit };
-        self.undo_log.append(&self.shared.index.read(), write, *self.versions[0], log_bytes);
+
+        let start = self.append_records(&mut changes, durability)?;
+        manifest.pages_end = log.end();
+        let entries = changes.entries(start, &self.debts);
+        let file_bytes = self.index_file_bytes();
+        if durability == Durability::WithNext {
+            self.index_log.append(log, entries, file_bytes)?;
+        } else {
+            self.checkpoint = self.index_log.commit(log, entries, &mut manifest, file_bytes)?;
+            // The write outlasts a kill as soon as the mark has moved, so its undo record comes first.
+            let write = LoggedWrite { changes: &changes, start, before: &self.manifest.meta, manifest: &manifest };
+            self.undo_log.append(&shared.index.read(), write, *self.versions[0], log_bytes);
+        }
         if durability == Durability::Now {
             log.sync()?;
         }
 
-        self.last_commit = digest;
-        self.space.grow_to(log.end());
         changes.branches.sort_by_key(|branch| branch.page);
-        let was_pinned = self.meta.position.pinned_end().is_some();
-        self.adopt(&changes, start, commit);
-        // If damage takes this commit, no repair may go back to a base that has been left, and compacted since.
-        let position = &self.meta.position;
-        if was_pinned && position.pinned_end().is_none() && !position.is_returning() {
-            self.shared.log.sync()?;
-            self.shared.log.unpin_snapshot()?;
-        }
+        self.adopt(&changes, start, manifest);
         Ok(changes.debts)
     }
 
-    fn ensure_writable(&self) -> Result<()> {
+    /// Moves the records of `changes` to the log of pages, and returns where they start.
+    fn append_records(&mut self, changes: &mut Changes, durability: Durability) -> Result<LogPosition> {
+        let log = &self.shared.log;
+        if changes.records.len() == 0 {
+            return Ok(log.end());
+        }
+        let (file_bytes, queued) = match durability {
+            Durability::LaterInBulk => (self.space.bulk_file_bytes(&self.options), Some(Cache::Bypass)),
+            Durability::LaterQueued => (self.space.file_bytes(&self.options), Some(Cache::Fill)),
+            _ => (self.space.file_bytes(&self.options), None),
+        };
+        let start = log.append(std::mem::take(&mut changes.records), file_bytes, queued)?;
+        self.space.grow_to(log.end());
+        Ok(start)
+    }
+
+    pub(super) fn ensure_writable(&self) -> Result<()> {
         if self.options.read_only {
             return Err(Error::Io("the store is open for reading only".into()));
         }
@@ -336,61 +310,78 @@ impl Writer {
         Ok(())
     }
 
-    /// The record that ends a write of `changes`.
-    fn commit_for(&self, changes: &Changes, mut meta: Meta) -> Commit {
-        meta.dropped.take_if(|it| it.is_given_up(&self.shared.blocks));
-        let differs =
-            |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
-        let debt = |change: &DebtChange| AccountDebt {
-            account: change.account,
-            debt: change.debt.clone(),
-        };
+    /// The manifest of a write of `changes`, but for its own checkpoint. A position that begins to keep one keeps the present.
+    fn manifest_after(&self, changes: &Changes, meta: Meta) -> Manifest {
+        let meta = meta.with_genesis(self.meta(), self.options.genesis);
+        let meta = meta.compared(|| changes.leave_debts(&self.debts));
         let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
         let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
-        Commit {
-            previous: self.last_commit,
-            debts: changes.debts.iter().filter(differs).map(debt).collect(),
-            dropped_codes: changes.dropped_codes.clone(),
+        Manifest {
             codes_digest: self.shared.index.read().codes_digest_after(&added, &dropped),
+            kept: meta.position.kept().map(|_| self.kept().unwrap_or(self.checkpoint)),
             meta,
+            ..Manifest::default()
         }
     }
 
-    /// Makes the next version of the store from a write of an earlier opening. It gets a new undo
-    /// record, since a crash may have taken the first.
-    pub(crate) fn adopt_again(&mut self, changes: &Changes, start: LogPosition, commit: Commit) {
-        let write = LoggedWrite { changes, start, before: &self.meta, commit: &commit };
-        let oldest = *self.versions[0];
-        let log_bytes = self.space.bytes();
-        self.undo_log.append(&self.shared.index.read(), write, oldest, log_bytes);
-        self.adopt(changes, start, commit);
+    /// Makes the next version of the store from a write of an earlier opening, whose manifest ends at `end`. It gets
+    /// a new undo record, since a crash may have taken the first.
+    pub(crate) fn adopt_again(&mut self, changes: &Changes, manifest: Manifest, end: LogPosition) {
+        let start = LogPosition { offset: 0, ..manifest.pages_end };
+        let log_bytes = self.log_bytes();
+        let write = LoggedWrite { changes, start, before: &self.manifest.meta, manifest: &manifest };
+        self.undo_log.append(&self.shared.index.read(), write, *self.versions[0], log_bytes);
+        self.checkpoint = manifest.checkpoint(end);
+        self.adopt(changes, start, manifest);
     }
 
     /// Makes the next version of the store from a write that is in the log at `start`.
-    fn adopt(&mut self, changes: &Changes, start: LogPosition, commit: Commit) {
+    fn adopt(&mut self, changes: &Changes, start: LogPosition, manifest: Manifest) {
         self.install(changes, start);
-        for account in &self.meta.orphans {
-            if commit.meta.orphans.binary_search(account).is_err() {
+        for account in &self.meta().orphans {
+            if manifest.meta.orphans.binary_search(account).is_err() {
                 self.shared.index.write().show(*account);
             }
         }
-        for AccountDebt { account, debt } in commit.debts {
-            self.debts.set(account, debt);
+        for DebtChange { account, debt, .. } in &changes.debts {
+            self.debts.set(*account, debt.clone());
         }
         if let Some(named) = &mut self.named_codes {
             named.extend(&changes.named_codes);
         }
         self.released_codes.extend(changes.released_codes.iter().map(|(hash, _)| hash));
-        self.meta = commit.meta.compared(&self.debts);
-        self.shared.dropped.write().clone_from(&self.meta.dropped);
-        self.space.pin(self.meta.position.pinned_end());
+        self.missing.extend(&changes.missing);
+        self.manifest = manifest;
+        self.follow_position(!changes.missing.is_empty());
         self.versions.push_back(Arc::new(self.version() + 1));
+    }
+
+    /// Pins the files that its position keeps, and tells the scrub which of their records to try again.
+    fn follow_position(&mut self, has_new_missing: bool) {
+        let position = &self.manifest.meta.position;
+        self.space.pin(self.kept().filter(|_| position.is_pinned()).map(|kept| kept.pages_end));
+        let mut shared = self.shared.missing.write();
+        if !position.is_set_back() || self.options.read_only {
+            self.missing.clear();
+            *shared = Missing::default();
+        } else {
+            if has_new_missing {
+                shared.records = self.missing.iter().copied().collect();
+            }
+            shared.has_healed = position.progress() != Default::default();
+        }
     }
 
     /// Makes the next version of the index, for records that were written at `start`.
     fn install(&mut self, changes: &Changes, start: LogPosition) {
         let index = &self.shared.index;
         index.write().begin_version();
+        for (tree, path, cell) in &changes.restored {
+            index.write().set(*tree, path, *cell, Undo::Replace);
+            if let Some(stored) = cell.stored() {
+                self.space.add_page(stored);
+            }
+        }
         let mut branches = changes.branches.iter().peekable();
         let mut done = 0;
         for pages in changes.pages.chunks(SET_TOGETHER) {
@@ -466,57 +457,6 @@ impl Writer {
         Ok(())
     }
 
-    /// Finds out afresh which trees have holes.
-    pub(crate) fn find_holed_trees(&mut self) {
-        self.holed_trees = HoledTrees::of(&self.shared.index.read());
-    }
-
-    /// Stops looking for holes in the trees that have none left, as after a download.
-    pub(crate) fn forget_filled_holes(&mut self) {
-        self.holed_trees.forget_filled(&self.shared.index.read());
-    }
-
-    /// Has records name the holes that none does: those of format 10, and those of the pages that a repair has `lost`.
-    /// Writes keep that true, so it is done once in an opening.
-    pub(crate) fn name_all_holes(&mut self, lost: &[(Tree, Path)]) -> Result<()> {
-        self.forget_filled_holes();
-        if self.has_named_all_holes {
-            return Ok(());
-        }
-        let lacking =
-            self.holed_trees.lacking((&self.shared.log, &self.shared.index.read()), lost)?;
-        for pages in lacking.chunks(RENEWED_TOGETHER) {
-            let mut changes = Changes::default();
-            for page in pages {
-                changes.renew_delta(&self.shared.log, page)?;
-            }
-            self.apply(changes, self.meta.clone(), Durability::Later)?;
-        }
-        self.has_named_all_holes = true;
-        Ok(())
-    }
-
-    /// Lists the deletions that writes carry from now on. The index must have the log up to `until`.
-    pub(crate) fn list_deletions(&mut self, until: LogPosition) {
-        self.deletions = CarriedDeletions::list(&self.shared.index.read(), &self.options, until);
-    }
-
-    /// Durably writes so many copies of them, each in a sector of its own.
-    pub(crate) fn write_deletions(&mut self, copies: usize) -> Result<()> {
-        let mut changes = Changes::default();
-        self.deletions.put(&mut changes.records);
-        for _ in 1..copies {
-            changes.records.pad(self.options.sector_bytes());
-            self.deletions.put(&mut changes.records);
-        }
-        self.apply(changes, self.meta.clone(), Durability::Now).map(drop)
-    }
-
-    /// The size of a copy.
-    pub(crate) fn deletions_bytes(&self) -> u64 {
-        self.deletions.bytes()
-    }
-
     /// Finds out which files a clone shares now.
     pub(crate) fn look_for_clones(&mut self) -> Result<()> {
         self.space.look_for_clones(&self.shared.log)
@@ -529,20 +469,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Removes a file that has no live records, and that neither replay nor a reader needs.
+    /// Removes a file that has no live records, and that neither a checkpoint nor a reader needs.
     pub(crate) fn remove_file(&mut self, number: u32) -> Result<()> {
         self.shared.log.remove(number)?;
         self.space.remove(number);
         Ok(())
-    }
-}
-
-/// Brings `note` up to a commit that has `meta` and ends at `end`.
-fn note_commit(note: &mut Note, meta: &Meta, end: LogPosition) {
-    note.is_returning = meta.position.is_returning();
-    // A repair that is interrupted must find the same note again.
-    if !meta.position.is_provisional() && !meta.repairing {
-        *note = Note::new(end, meta.position.base().cloned());
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, Options, Position, SavedBlock, Store, Submitted};
+use larkspur_store::{Applied, Options, SavedBlock, Store, Submitted};
 use larkspur_trie::{Span, Tree};
 use rayon::prelude::*;
 
@@ -224,7 +224,7 @@ fn no_sector_costs_a_base_that_has_just_been_pinned() {
                 .into_iter()
                 .filter(|disk| {
                     let store = disk.copy().open_store(options.clone()).unwrap();
-                    matches!(store.position(), Position::Pinned(..))
+                    store.position().is_pinned()
                 })
                 .take(8),
         );
@@ -269,7 +269,7 @@ fn code_that_only_a_lost_page_of_a_heal_names_stays_when_the_root_under_that_is_
     rot(&disk, &keccak256(0u32.to_be_bytes())[16..]);
 
     let mut store = recover(&disk, &Options { file_bytes: 8_000, ..options() }, None);
-    assert!(matches!(store.position(), Position::Pinned(..)));
+    assert!(store.position().is_pinned());
     store.reclaim().unwrap();
     let has_code = |store: &Store| store.reader().code(&keccak256(code(0))).unwrap().is_some();
     assert!(!store.has_base() && has_code(&store));
@@ -282,7 +282,7 @@ fn a_stop_that_ends_the_compaction_of_a_full_disk_does_not_cost_a_pinned_base() 
     let (disk, validator, ..) = with_a_damaged_heal(false);
     let options = Options { give_up_root: Some(validator.head.number), ..options() };
     let mut store = recover(&disk, &options, None);
-    assert!(matches!(store.position(), Position::Pinned(..)));
+    assert!(store.position().is_pinned());
     disk.set_capacity(Some(disk.used_bytes() + 100_000));
     store.recover_room(|| false).unwrap();
     assert!(store.has_base(), "it has not tried what compaction would free");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alloy_primitives::Bytes;
 use larkspur_simfs::{SimFs, StoreFile};
-use larkspur_store::{Error, Options, Position, Result, Store};
+use larkspur_store::{Error, Options, Result, Store};
 use larkspur_trie::Proven;
 use rayon::prelude::*;
 
@@ -122,7 +122,7 @@ fn the_scrub_covers_a_root_that_is_kept_under_a_heal() {
                 store.write(proven).unwrap();
             }
             store.reader().checkpoint().unwrap();
-            assert_eq!(matches!(store.position(), Position::Pinned(..)), is_pinned);
+            assert_eq!(store.position().is_pinned(), is_pinned);
             let is_needed = {
                 let disk = disk.copy();
                 disk.flip_bit(path, *at);

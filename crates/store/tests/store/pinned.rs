@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use larkspur_simfs::{Errno, SimFs};
-use larkspur_store::{Error, Options, Position, Result, Store};
+use larkspur_store::{Error, Options, Result, Store};
 use larkspur_trie::Proven;
 use rayon::prelude::*;
 
@@ -13,7 +13,7 @@ use crate::large_heals::{assert_commands_see, before_a_heal, tight};
 use crate::world::{World, in_case};
 
 fn is_pinned(store: &Store) -> bool {
-    matches!(store.position(), Position::Pinned(..))
+    store.position().is_pinned()
 }
 
 fn heal(disk: &SimFs, writes: &[Proven]) -> Result<Store> {

@@ -18,7 +18,7 @@ const FRAME_BYTES: usize = 16;
 /// The mark has no records, and its header so many times.
 const MARK_COPIES: usize = 4;
 
-/// A file of either log, the snapshot or the mark.
+/// A file of a log, of the index log or of the mark.
 #[derive(Clone, Debug)]
 pub struct StoreFile {
     /// The magic, the format, the salt, the network and the position.
@@ -98,13 +98,13 @@ impl StoreFile {
 }
 
 fn is_mark(path: &Path) -> bool {
-    path.ends_with("mark")
+    path.file_stem().is_some_and(|stem| stem == "mark")
 }
 
 /// What comes before `payload` in a record at `offset` of the file at `path`.
 fn frame(salt: u64, path: &Path, offset: usize, payload: &[u8]) -> Vec<u8> {
-    let name = if SimFs::is_block_log(path) { path.extension() } else { path.file_stem() };
-    let number: u64 = name.and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0);
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let number: u64 = name.split('.').find_map(|part| part.parse().ok()).unwrap_or(0);
     let len = ((FRAME_BYTES + payload.len()) as u32).to_le_bytes();
     let check = XxHash3_64::oneshot_with_seed(salt ^ (number << 32 | offset as u64), &len);
     let checksum = XxHash3_64::oneshot(payload) ^ check;
@@ -134,7 +134,7 @@ impl Record {
             }
             [4, small @ ..] if small.len() < 512 => Holds::Code(keccak256(small)),
             [4, rest @ ..] => Holds::Code(B256::from_slice(&rest[..32])),
-            [5, ..] => Holds::Commit,
+            [5 | 34, ..] => Holds::Commit,
             _ => Holds::Locations,
         }
     }

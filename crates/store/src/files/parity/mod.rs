@@ -1,8 +1,7 @@
 //! Parity: mending a bad sector of a file from the rest of that file, and from a small file beside it.
 //!
 //! This module knows files and sectors, and nothing of what they hold. A file must only grow, and must begin with
-//! a header. It is cut into [stripes](stripe), and `NAME.parity` has one *entry* for each stripe. A small file
-//! that is written in place has a [mirror] there instead.
+//! a header. It is cut into [stripes](stripe), and `NAME.parity` has one *entry* for each stripe.
 //!
 //! - Parity is made from the bytes that are being written, and is durable as soon as they are ([`write`]).
 //! - Parity is read only after a read has failed, or has given bytes that fail the reader's own check. Mended bytes
@@ -12,18 +11,15 @@
 
 mod encoder;
 mod mend;
-mod mirror;
 mod names;
 mod stored;
 mod stripe;
 mod write;
 
-pub(super) use self::mend::count_mended;
 pub use self::mend::mended_sectors;
-pub(super) use self::mirror::open_mirror;
 pub(super) use self::names::protected_name;
 pub use self::stored::Parity;
 pub(super) use self::stored::Protected;
 pub(crate) use self::stripe::parity_bytes;
 pub(super) use self::write::HeadParity;
-pub(crate) use self::write::NewParity;
+pub(super) use self::write::NewParity;

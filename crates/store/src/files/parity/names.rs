@@ -58,20 +58,6 @@ impl Folder {
         self.remove_parity_files(name, &SUFFIXES)
     }
 
-    /// Renames a file and its parity. At every moment, the file that has the name `to` has its own parity.
-    pub(in crate::files) fn rename_with_parity(&self, from: Name, to: Name) -> Result<()> {
-        self.remove_parity_files(to, &[NEXT])?;
-        let (parity, next) = (self.parity_path(from, WHOLE), self.parity_path(to, NEXT));
-        if self.fs.link(&parity, &next).is_err() {
-            if_found(self.fs.rename(&parity, &next))?;
-        }
-        self.sync()?;
-        self.fs.rename(&self.path(from), &self.path(to))?;
-        self.sync()?;
-        self.adopt_next_parity(to)?;
-        self.remove_parity(from)
-    }
-
     /// Leaves the file `name` with just the parity that was prepared for it, if any.
     pub(in crate::files) fn adopt_next_parity(&self, name: Name) -> Result<()> {
         let (next, whole) = (self.parity_path(name, NEXT), self.parity_path(name, WHOLE));
@@ -105,7 +91,7 @@ impl Folder {
     }
 
     /// Removes the parity that a crash has left of files that are gone.
-    pub(in crate::files) fn remove_stray_parity(&self) -> Result<()> {
+    pub(crate) fn remove_stray_parity(&self) -> Result<()> {
         let names = std::collections::BTreeSet::from_iter(self.fs.list(&self.dir)?);
         for name in &names {
             if protected_name(name).is_some_and(|it| !names.contains(&it.to_string())) {

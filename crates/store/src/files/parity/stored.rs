@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use super::names::{SUFFIXES, WHOLE, if_found, with_suffix};
 use super::stripe::{Entry, HEADING_BYTES, Heading, Label};
 use crate::files::retry::FailedRead;
-use crate::files::{
+use crate::files::{Side, 
     Cache, File, FileSystem, Folder, Header, Name, OnDevice, Part, read_either_way,
 };
 use crate::{Error, Result};
@@ -62,7 +62,7 @@ pub(super) struct Look<'a> {
 
 impl<'a> Look<'a> {
     pub(super) fn at(folder: &'a Folder, file: &'a Arc<dyn File>) -> Option<Self> {
-        let parity = file.parity().filter(|parity| !parity.name.is_mirrored())?;
+        let parity = file.parity()?;
         Some(Self { folder, file, parity, failed_reads: Vec::new(), error: None })
     }
 
@@ -123,8 +123,9 @@ impl<'a> Look<'a> {
         {
             return false;
         }
-        let mark = self.folder.mark_copies();
-        self.note(mark).is_some_and(|it| it.newest().is_none_or(|mark| mark.salt == label.salt))
+        let marks = Side::BOTH.map(|side| self.folder.mark_copies(Name::Mark(side)));
+        let marks = marks.into_iter().collect::<Result<Vec<_>>>().map(|marks| marks.concat());
+        self.note(marks).is_some_and(|it| it.is_empty() || it.iter().any(|mark| mark.salt == label.salt))
     }
 
     /// All entries that protect the byte at `offset`, longest first.

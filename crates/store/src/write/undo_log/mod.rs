@@ -23,7 +23,8 @@ use crate::files::{
     File, Folder, HEADER_BYTES, Header, Log, LogPosition, Name, RecordKind, Records,
 };
 use crate::index::{Index, Version};
-use crate::meta::{Commit, Meta};
+use crate::index_log::Manifest;
+use crate::meta::Meta;
 use crate::write::changes::Changes;
 use crate::{Options, Result};
 
@@ -62,7 +63,7 @@ pub(crate) struct LoggedWrite<'a> {
     /// Where its records are.
     pub start: LogPosition,
     pub before: &'a Meta,
-    pub commit: &'a Commit,
+    pub manifest: &'a Manifest,
 }
 
 impl UndoLog {
@@ -124,14 +125,14 @@ impl UndoLog {
         oldest: Version,
         log_bytes: u64,
     ) {
-        let LoggedWrite { changes, start, before, commit } = write;
+        let LoggedWrite { changes, start, before, manifest } = write;
         let head = before.position.head();
         if let Some(head) = head {
             self.note_root(head.number, index.version());
         }
         while self.roots.pop_front_if(|(_, version)| *version < oldest).is_some() {}
         // The records do not say which storage is hidden.
-        if !commit.meta.position.has_base() || !before.orphans.is_empty() {
+        if !manifest.meta.position.has_base() || !before.orphans.is_empty() {
             self.roots.clear();
         }
         let is_download = before.position.base().is_none() && before.orphans.is_empty();
@@ -150,11 +151,11 @@ impl UndoLog {
         }
 
         let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
-        let left = head.filter(|head| commit.meta.position.head() != Some(head));
+        let left = head.filter(|head| manifest.meta.position.head() != Some(head));
         let viewed = self.pivot_view.filter(|(_, version)| *version == index.version());
         let summary = Summary {
             before: fingerprint(index.pages_digest(), index.codes_digest(), before),
-            after: fingerprint(undoing.pages_digest, commit.codes_digest, &commit.meta),
+            after: fingerprint(undoing.pages_digest, manifest.codes_digest, &manifest.meta),
             oldest: oldest_number,
             left: left.cloned(),
             left_flat_bytes: left.map(|_| before.least_flat_bytes()),
