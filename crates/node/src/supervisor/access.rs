@@ -185,8 +185,8 @@ impl Access {
         self.run(|reader| checkpoint.run(reader).map(|()| Some(Event::Checkpointed)));
     }
 
-    /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
-    /// read, by default before anything is answered. It gives up when `go_on` returns false.
+    /// Hashes cannot show damage below one that still matches, so after an unclean stop the newest files are
+    /// read, by default before anything is answered. If damage has shown, all are. It gives up when `go_on` returns false.
     pub fn check_files(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
             let is_awaited = self.waits_for_check();
@@ -194,7 +194,9 @@ impl Access {
                 self.tell(Event::FilesChecked);
             }
             if !self.is_checked() {
-                if !reader.check_files(go_on)? {
+                let is_suspect = self.state.read().files == Files::Suspect;
+                let is_done = if is_suspect { reader.check_files(go_on)? } else { reader.check_newest_files(go_on)? };
+                if !is_done {
                     return Ok(None);
                 }
                 info!(
@@ -294,7 +296,7 @@ fn rehearse_opening(reader: &Reader, go_on: impl Fn() -> bool) -> Result<()> {
     let damaged = reader.rehearse_opening(go_on)?;
     for name in &damaged {
         warn!(
-            "the store's file `{name}` is damaged; nothing of the state is lost, and the store will do without it"
+            "the store's file `{name}` is damaged; nothing of the state is lost, and the file will be written again"
         );
     }
     Ok(())

@@ -44,7 +44,7 @@ impl Folder {
         }
         if store.has_lost_mark() {
             warn!(
-                "the store's file `mark`, which says where its log ends, is unreadable; the log ends with a whole write, but if its last files were lost too, the store has gone back to an earlier state"
+                "both of the store's files `mark.a` and `mark.b`, which say where its index log ends, are unreadable; that log ends with a whole write, but if its last files were lost too, the store has gone back to an earlier state"
             );
         }
         Ok(store)

@@ -21,9 +21,9 @@ pub(crate) struct IndexFile {
     /// Whether the header and all bytes up to the end are intact.
     pub is_whole: bool,
     /// Whether any bytes that either copy has are in no intact record.
-    pub has_gap: bool,
+    has_gap: bool,
     /// Whether the device has failed a read, which may succeed later.
-    pub has_failed_read: bool,
+    has_failed_read: bool,
     /// Whether a copy is known to lack anything.
     pub has_bad_copy: bool,
 }
@@ -79,6 +79,11 @@ impl IndexFile {
         }
         file.is_whole = !file.has_gap && len == end.offset as usize;
         Ok(file)
+    }
+
+    /// Whether it lacks bytes that the device may give later.
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.has_gap && self.has_failed_read
     }
 
     /// The kind, the body and the end of each record that is intact.

@@ -63,12 +63,19 @@ impl Survey {
         Ok(LogPosition { file, offset: u32::try_from(last.size()?).unwrap_or(u32::MAX) })
     }
 
-    /// How many bytes of records the files of pages have after `end`.
-    pub(crate) fn bytes_after(&self, end: LogPosition) -> Result<u64> {
+    /// How many bytes of records the two logs have after these ends.
+    pub(crate) fn bytes_after(&self, pages_end: LogPosition, index_end: LogPosition) -> Result<u64> {
         let mut bytes = 0;
-        for (number, file) in self.files.range(end.file..) {
-            let start = if *number == end.file { end.offset } else { HEADER_BYTES };
-            bytes += file.size()?.saturating_sub(start.into());
+        for name in self.folder.names()? {
+            let (number, end) = match name {
+                Name::Log(number) => (number, pages_end),
+                Name::Index(number, _) => (number, index_end),
+                _ => continue,
+            };
+            if number >= end.file && let Some(file) = self.folder.open(name)? {
+                let start = if number == end.file { end.offset } else { HEADER_BYTES };
+                bytes += file.size()?.saturating_sub(start.into());
+            }
         }
         Ok(bytes)
     }

@@ -205,7 +205,7 @@ fn true_entries(log: &Log, live: Live<'_>, ends: &[LogPosition]) -> Result<Optio
             }
             Ok(())
         })?;
-        if !damage.is_empty() {
+        if !damage.faults.is_empty() {
             return Ok(None);
         }
     }

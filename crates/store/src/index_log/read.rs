@@ -36,6 +36,16 @@ pub(crate) struct State {
     pub unread_codes: Vec<Location>,
     /// Why it is not the state that was written, if it is not.
     pub damage: Vec<String>,
+    /// See [`Damage::unreadable`].
+    pub unreadable: BTreeSet<u32>,
+}
+
+/// What is wrong with both copies of a part of the index log.
+#[derive(Default)]
+pub(crate) struct Damage {
+    pub faults: Vec<String>,
+    /// The files in which the device has failed a read. What they lack may come back.
+    pub unreadable: BTreeSet<u32>,
 }
 
 /// What comes next in the index log.
@@ -56,7 +66,8 @@ impl State {
             state.add(log, item)
         })?;
         state.weights = weights;
-        state.damage = damage;
+        state.damage = damage.faults;
+        state.unreadable = damage.unreadable;
         state.check()?;
         Ok(state)
     }
@@ -126,16 +137,19 @@ pub(crate) fn read(
     end: LogPosition,
     first: Side,
     mut visit: impl FnMut(Item, u32, u64) -> Result<()>,
-) -> Result<Vec<String>> {
-    let mut damage = Vec::new();
+) -> Result<Damage> {
+    let mut damage = Damage::default();
     let ends = chain(log.folder(), log.salt(), start.file, end)?;
     if end.file > 0 && ends.first().is_none_or(|first| first.file != start.file) {
-        damage.push(format!("both copies of index.{:08} are missing", start.file));
+        damage.faults.push(format!("both copies of index.{:08} are missing", start.file));
     }
     for end in ends {
-        let file = read_file(log.folder(), log.salt(), end, first)?;
+        let file = IndexFile::read(log.folder(), log.salt(), end, first)?;
+        if file.is_unreadable() {
+            damage.unreadable.insert(end.file);
+        }
         if !file.is_whole {
-            damage.push(format!("neither copy of index.{:08} is whole", end.file));
+            damage.faults.push(format!("neither copy of index.{:08} is whole", end.file));
         } else if file.has_bad_copy {
             log.report_bad_copy(end.file);
         }
@@ -153,7 +167,7 @@ pub(crate) fn read(
                 }),
             };
             match taken {
-                Err(Error::Damaged(why)) => damage.push(format!("in index.{:08}, {why}", end.file)),
+                Err(Error::Damaged(why)) => damage.faults.push(format!("in index.{:08}, {why}", end.file)),
                 taken => taken?,
             }
         }
@@ -164,19 +178,6 @@ pub(crate) fn read(
 fn take_manifest(kind: RecordKind, body: &[u8]) -> Result<Manifest> {
     crate::codec::require(kind == RecordKind::Manifest)?;
     Ok(alloy_rlp::decode_exact(body)?)
-}
-
-/// What only the device keeps from us may come back, and all that it names would be dropped without it.
-fn read_file(folder: &Folder, salt: u64, end: LogPosition, first: Side) -> Result<IndexFile> {
-    let file = IndexFile::read(folder, salt, end, first)?;
-    if file.has_failed_read && file.has_gap {
-        let [a, b] = Side::BOTH.map(|side| Name::Index(end.file, side));
-        return Err(Error::Io(format!(
-            "a part of the store's index can be read in neither copy; nothing has been dropped. Check the \
-             disk, or delete these files to fetch again what they name: {a} {b}"
-        )));
-    }
-    Ok(file)
 }
 
 /// Where each file ends, from the file `first` up to `end`.
@@ -205,11 +206,13 @@ fn end_before(folder: &Folder, salt: u64, number: u32) -> Result<LogPosition> {
     Ok(earlier.map_or(LogPosition::default(), |file| LogPosition { file, offset: OPEN_END }))
 }
 
-/// The last manifest that can be read up to `end`, or in the whole log, and where it ends.
+/// The last manifest that can be read up to `end`, or in the whole log, and where it ends. Files in which a later
+/// one may be are added to `unreadable`.
 pub(crate) fn last_manifest(
     folder: &Folder,
     salt: u64,
     end: Option<LogPosition>,
+    unreadable: &mut BTreeSet<u32>,
 ) -> Result<Option<(Manifest, LogPosition)>> {
     let last_file = |file| LogPosition { file, offset: OPEN_END };
     let mut end = match end {
@@ -218,7 +221,11 @@ pub(crate) fn last_manifest(
     };
     while end.file > 0 {
         if end.offset > HEADER_BYTES {
-            for (kind, body, offset) in read_file(folder, salt, end, Side::A)?.records().rev() {
+            let file = IndexFile::read(folder, salt, end, Side::A)?;
+            if file.is_unreadable() {
+                unreadable.insert(end.file);
+            }
+            for (kind, body, offset) in file.records().rev() {
                 if let Ok(manifest) = take_manifest(kind, body) {
                     return Ok(Some((manifest, LogPosition { offset, ..end })));
                 }

@@ -365,7 +365,16 @@ impl Reader {
         })
     }
 
-    /// How far [`Self::check_files`] has come, from 0 to 1.
+    /// Like [`Self::check_files`], for only the newest 256 MiB of the log, and the files that have no parity.
+    pub fn check_newest_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        let Some(files) = self.shared.newest_files()? else { return self.check_files(go_on) };
+        self.shared.check_whole(&files, |share| {
+            self.published.write().checked.1 = share;
+            go_on()
+        })
+    }
+
+    /// How far either of those has come, from 0 to 1.
     pub fn checked_share(&self) -> f64 {
         self.published.read().checked.1
     }

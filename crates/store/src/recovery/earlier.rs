@@ -121,7 +121,8 @@ fn base_alone(writer: &Writer, page: &IndexedPage) -> Result<Option<IndexedPage>
 /// The history of each of `places`, none of which lies under another.
 fn histories(writer: &Writer, places: impl Iterator<Item = Place>) -> Result<BTreeMap<Place, History>> {
     let mut histories = BTreeMap::from_iter(places.map(|place| (place, History::new())));
-    if histories.is_empty() {
+    // A first download has written most pages once, and no saved block could bring an earlier version up to date.
+    if histories.is_empty() || writer.meta().position.base().is_none() {
         return Ok(histories);
     }
     let checkpoint = writer.checkpoint();

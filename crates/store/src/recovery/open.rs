@@ -2,6 +2,8 @@
 //!
 //! It reads the index log and no page. It refuses any damage that the second copy does not make up for.
 
+use std::collections::BTreeSet;
+
 use super::unfinished::Unfinished;
 use crate::files::{Ends, Folder, Log, LogPosition, Marks, Name, Side, Survey};
 use crate::index_log::{Checkpoint, Manifest, State, chain, last_manifest};
@@ -24,7 +26,7 @@ pub(crate) struct Opened {
 /// What an opening found that a crash may have left half written.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Torn {
-    /// The bytes of pages after the last write that was committed.
+    /// The bytes after the last write that was committed.
     pub bytes: u64,
     /// Whether too little of the mark could be read to rely on it.
     pub mark: bool,
@@ -34,6 +36,8 @@ pub(crate) struct Torn {
 pub(super) struct Newest {
     pub manifest: Manifest,
     pub checkpoint: Checkpoint,
+    /// The files of the index log that the device has kept from it.
+    pub unreadable: BTreeSet<u32>,
     marks: Marks,
 }
 
@@ -45,18 +49,19 @@ impl Newest {
             let marks = Marks::read(folder, identity.salt)?;
             // A mark is written only once all before it is durable. So if it is torn, the last manifest is whole.
             let end = marks.has_last_sync().then(|| marks.newest());
-            let (manifest, end) = last_manifest(folder, identity.salt, end)?.unwrap_or_default();
-            Ok(Self { checkpoint: manifest.checkpoint(end), manifest, marks })
+            let mut unreadable = BTreeSet::new();
+            let (manifest, end) = last_manifest(folder, identity.salt, end, &mut unreadable)?.unwrap_or_default();
+            Ok(Self { checkpoint: manifest.checkpoint(end), manifest, unreadable, marks })
         })?;
         newest.manifest.meta.check_genesis(options)?;
         Ok(newest)
     }
 
-    /// Says what is wrong if a later manifest has been committed.
+    /// Says what is wrong if a later manifest may have been committed.
     pub(super) fn damage(&self) -> Option<String> {
         let marked = self.marks.newest();
-        (self.checkpoint.end < marked)
-            .then(|| format!("its last write can be read in neither copy of index.{:08}", marked.file))
+        let file = self.unreadable.last().copied().or((self.checkpoint.end < marked).then_some(marked.file))?;
+        Some(format!("neither copy of index.{file:08} is whole"))
     }
 
     /// The log, which goes on from `checkpoint` and has its pages up to `pages_end`.
@@ -97,7 +102,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     }
     let state = load(&log, first)?;
     let torn = Torn {
-        bytes: survey.bytes_after(newest.checkpoint.pages_end)?,
+        bytes: survey.bytes_after(newest.checkpoint.pages_end, newest.checkpoint.end)?,
         mark: newest.marks.is_lost() && !survey.files.is_empty(),
     };
     drop(survey);

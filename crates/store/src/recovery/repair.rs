@@ -21,7 +21,7 @@ use crate::index::{IndexedPage, Walk};
 use crate::index_log::{Checkpoint, State};
 use crate::pages::RawPage;
 use crate::position::Progress;
-use crate::shared::Missing;
+use crate::shared::{Missing, Shared};
 use crate::write::{UndoLog, Writer};
 use crate::{Error, Options, Result, released};
 
@@ -40,7 +40,11 @@ pub(crate) fn repair(folder: &Folder, options: Options, go_on: &dyn Fn() -> bool
         survey = survey.again()?;
     }
     let newest = Newest::find(&survey, &options)?;
-    let (log, mut state) = folder.read_until_sure(|| choose_state(&survey, &newest))?;
+    let mut unreadable = BTreeSet::new();
+    let (log, mut state) = folder.read_until_sure(|| {
+        unreadable.clone_from(&newest.unreadable);
+        choose_state(&survey, &newest, &mut unreadable)
+    })?;
     let went_back_to = state.manifest.meta.position.base().map(|base| base.number);
     let went_back_to = went_back_to.filter(|_| state.end != newest.checkpoint.end);
     let is_index_damaged = !state.damage.is_empty();
@@ -50,6 +54,7 @@ pub(crate) fn repair(folder: &Folder, options: Options, go_on: &dyn Fn() -> bool
     damage.append(&mut state.damage);
 
     let mut writer = Writer::new(options, log, state)?;
+    refuse_to_guess(&writer, &unreadable)?;
     // A page may have been wrong when it was written, which only its hashes show. They take most of
     // the time, so they are left out if other damage explains why a repair is wanted.
     let rehashes = damage.is_empty() && writer.space().check().is_ok();
@@ -68,12 +73,14 @@ pub(crate) fn repair(folder: &Folder, options: Options, go_on: &dyn Fn() -> bool
     Ok(repair)
 }
 
-/// The state from which the store goes on, and its log. No file of pages is given up for it yet.
-fn choose_state(survey: &Survey, newest: &Newest) -> Result<(Log, State)> {
+/// The state from which the store goes on, and its log. No file of pages is given up for it yet. The files
+/// of the index log that the device has kept from it are added to `unreadable`.
+fn choose_state(survey: &Survey, newest: &Newest, unreadable: &mut BTreeSet<u32>) -> Result<(Log, State)> {
     let pages_end = survey.last_end()?.max(newest.checkpoint.pages_end);
-    let load = |checkpoint: Checkpoint| -> Result<(Log, State)> {
+    let mut load = |checkpoint: Checkpoint| -> Result<(Log, State)> {
         let log = newest.log(survey, checkpoint, pages_end)?;
         let mut state = State::load(&log, checkpoint, Side::A)?;
+        unreadable.append(&mut state.unreadable);
         // A file of a twin store is intact, so only the root shows which copy is ours.
         if !state.damage.is_empty() {
             let second = State::load(&log, checkpoint, Side::B)?;
@@ -92,7 +99,7 @@ fn choose_state(survey: &Survey, newest: &Newest) -> Result<(Log, State)> {
     if position.is_set_back() && position.progress() != Progress::default() {
         let (log, own) = load(newest.checkpoint)?;
         let missing = Missing { records: own.missing.iter().copied().collect(), has_healed: true };
-        if !missing.is_back(&log)? && own.damage.is_empty() && State::load(&log, kept, Side::A)?.damage.is_empty() {
+        if !missing.is_back(&log)? && own.damage.is_empty() && load(kept)?.1.damage.is_empty() {
             return Ok((log, own));
         }
     }
@@ -146,6 +153,25 @@ fn find_loss(writer: &Writer, rehashes: bool, go_on: &dyn Fn() -> bool) -> Resul
 /// The most that a repair drops of a log of `log_bytes`.
 pub(super) fn most_dropped_bytes(log_bytes: u64) -> u64 {
     LITTLE_BYTES.max(log_bytes / MUCH_DIVISOR)
+}
+
+/// Without the `unreadable` files of the index log, any part of the state may be lost. They may come back, so only a
+/// store goes on that has little to lose, and nothing that its peers may lack.
+fn refuse_to_guess(writer: &Writer, unreadable: &BTreeSet<u32>) -> Result<()> {
+    let Shared { log, blocks, .. } = &**writer.shared();
+    if unreadable.is_empty() {
+        return Ok(());
+    }
+    blocks.load(log, None)?;
+    if log.bytes()? <= LITTLE_BYTES && !blocks.has_confirmed() {
+        return Ok(());
+    }
+    let names = unreadable.iter().flat_map(|file| Side::BOTH.map(|side| Name::Index(*file, side).to_string()));
+    Err(Error::Io(format!(
+        "a part of the store's index can be read in neither copy; nothing has been dropped. Check the disk, or \
+         delete these files to fetch again what they name: {}",
+        Vec::from_iter(names).join(" ")
+    )))
 }
 
 /// When much that is there cannot be read, the fault is more likely in the machine or in this

@@ -35,7 +35,7 @@ impl Unfinished {
                 Item::Entry(entry) => write.add(entry, writer),
                 Item::Manifest(manifest, end) => write.adopt(*manifest, end, writer, reader),
             }
-        })?;
+        })?.faults;
         let mut index = shared.index.write();
         rehash(&mut index)?;
         if index.root_hash(Tree::Accounts) != writer.meta().root {

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use super::ROUND_BYTES;
-use crate::files::{File, Found, HEADER_BYTES, Log, LogPosition, Name, OnDevice, Scanner, restore};
+use super::whole_files::bad_stretches;
+use crate::files::Log;
 use crate::{Error, Options, Result, Store};
 
 /// Returns false if `go_on` has.
@@ -18,12 +18,7 @@ pub(super) fn scrub_kept_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<boo
     let mut is_sound = true;
     let numbers = Vec::from_iter(log.files().into_keys().filter(|number| *number <= end.file));
     for number in numbers {
-        let Some(file) = log.file(number) else { continue };
-        let bytes = if number == end.file { end.offset.into() } else { file.size()? };
-        if !is_whole_on_device(log, number, &file, bytes, &while_kept)? {
-            is_sound = false;
-            break;
-        }
+        is_sound = is_sound && bad_stretches(log, number, end, &while_kept)?.is_some_and(|bad| bad.is_empty());
     }
     if is_sound || !is_kept() {
         return Ok(true);
@@ -44,37 +39,4 @@ fn check_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<bool> {
     let options = Options { read_only: true, ..Options::default() };
     let frozen = log.folder().freeze()?;
     Store::open_on(Arc::new(frozen), log.folder().dir(), options)?.reader().check_files(go_on)
-}
-
-/// Whether the device has only sound records in a file, up to `end`. If only the page cache has them, they are written back.
-fn is_whole_on_device(log: &Log, number: u32, file: &Arc<dyn File>, end: u64, go_on: &dyn Fn() -> bool) -> Result<bool> {
-    let device = OnDevice::of(file);
-    if is_whole(log, number, &device, end, go_on)? {
-        return Ok(true);
-    }
-    // The rest does not pause, since the kernel may drop the sound bytes at any moment.
-    if !go_on() || !is_whole(log, number, file, end, &|| true)? {
-        return Ok(false);
-    }
-    restore(Name::Log(number), &**file, 0..end);
-    is_whole(log, number, &device, end, &|| true)
-}
-
-fn is_whole(log: &Log, number: u32, file: &Arc<dyn File>, end: u64, go_on: &dyn Fn() -> bool) -> Result<bool> {
-    if file.size()? < end {
-        return Ok(false);
-    }
-    let start = LogPosition { file: number, offset: HEADER_BYTES };
-    let mut scanner = Scanner::new(log.folder(), file, log.salt(), start, end);
-    let mut round_start = 0;
-    while let Some(found) = scanner.next()? {
-        let Found::Record(record, ..) = found else { return Ok(false) };
-        if record.end() - round_start >= ROUND_BYTES {
-            round_start = record.end();
-            if !go_on() {
-                return Ok(false);
-            }
-        }
-    }
-    Ok(true)
 }

@@ -10,6 +10,7 @@ mod kept_base;
 mod outside;
 mod parity;
 mod rehearsal;
+mod whole_files;
 
 use std::ops::Range;
 

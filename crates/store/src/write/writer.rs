@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
+use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
@@ -16,7 +17,7 @@ use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use super::undo_log::{LoggedWrite, Restored, UndoLog};
 use crate::debts::Debts;
-use crate::files::{Cache, Location, Log, LogPosition};
+use crate::files::{Cache, Location, Log, LogPosition, record_bytes};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::index_log::{Checkpoint, IndexLog, Manifest, State};
 use crate::meta::Meta;
@@ -256,7 +257,7 @@ impl Writer {
         let shared = self.shared.clone();
         let log = &shared.log;
         let mut manifest = self.manifest_after(&changes, meta);
-        self.last_write_bytes = changes.disk_bytes();
+        self.last_write_bytes = changes.disk_bytes() + 2 * record_bytes(manifest.length());
         self.written_bytes += self.last_write_bytes;
         let log_bytes = self.log_bytes() + self.last_write_bytes;
         self.undo_log.make_way_for(log_bytes);

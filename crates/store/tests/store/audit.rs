@@ -66,8 +66,9 @@ fn a_wrong_account_slot_or_code_under_a_valid_checksum_fails_the_audit() {
 }
 
 #[test]
-fn a_wrong_small_code_under_a_valid_checksum_fails_the_opening() {
+fn a_wrong_small_code_under_a_valid_checksum_fails_the_opening_or_its_read() {
     let disk = sound_store();
     forge(&disk, SMALL_CODE);
-    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+    let read = disk.open_store(options()).and_then(|it| it.reader().code(&keccak256(SMALL_CODE)));
+    assert!(matches!(read, Err(Error::Damaged(_))), "{read:?}");
 }

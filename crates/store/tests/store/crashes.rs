@@ -133,17 +133,16 @@ pub(crate) fn is_log(path: &Path) -> bool {
     path.starts_with(SimFs::STORE) && path.extension() == Some("log".as_ref())
 }
 
-/// After a power cut, the loss of the log's last synced byte is damage and not a torn write.
+/// After a power cut, the loss of the index log's last synced byte in both copies is damage and not a torn write.
 fn assert_end_is_guarded(disk: &SimFs) {
     let disk = without_unsynced(disk);
-    let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
-    if let [rest @ .., _] = &disk.read(&last)[..]
-        && rest.len() >= 48
-    {
-        disk.replace(&last, Some(rest.to_vec()));
-        let found = open_checked(&disk).map(|it| it.torn_bytes());
-        assert!(matches!(found, Err(Error::Damaged(_))), "{last:?} is not guarded: {found:?}");
+    let mut files = disk.index_log_files().into_iter();
+    let last = files.rfind(|it| it.iter().all(|path| disk.files().contains(path) && disk.size(path) > 48)).unwrap();
+    for path in &last {
+        disk.replace(path, Some(disk.read(path)[..disk.size(path) - 1].to_vec()));
     }
+    let found = open_checked(&disk).map(|it| it.torn_bytes());
+    assert!(matches!(found, Err(Error::Damaged(_))), "{last:?} is not guarded: {found:?}");
 }
 
 fn assert_finishes(script: &Script, disk: &SimFs, allowed: &Allowed) {
@@ -178,11 +177,12 @@ fn record(script: &Script, disk: &SimFs, allowed: &Allowed, most: usize) -> (Run
 }
 
 #[test]
-fn the_script_compacts_files_writes_snapshots_and_collects_code() {
+fn the_script_compacts_files_cleans_the_index_log_and_collects_code() {
     let (script, disk) = (Script::new(0), SimFs::default());
     let (_, moments) = record(&script, &disk, &empty(), usize::MAX);
     let ever_had = |name| moments.iter().any(|disk| disk.files().contains(&Path::new(name).into()));
-    assert!(["/state/index", "/state/reserve", "/following/index"].into_iter().all(ever_had));
+    assert!(["/state/reserve", "/following/mark.a"].into_iter().all(ever_had));
+    assert!(crate::index_log::has_been_cleaned(&disk));
     assert!(!disk.files().contains(&"/state/00000001.log".into()));
     assert_eq!(open_checked(&disk).unwrap().reader().code(&script.collected), Ok(None));
     println!("{} steps, {} changes, {} calls", script.steps.len(), moments.len(), disk.calls());
@@ -332,8 +332,7 @@ fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_compacted_if_it_has_a
     for seed in sweep_seeds().chain([29]) {
         let (script, empty) = (Script::new(seed), empty());
         let (whole, _) = record(&script, &SimFs::default(), &empty, usize::MAX);
-        let steps =
-            Vec::from_iter(whole.answers.into_iter().map(|(_, done, state, _)| (done, state)));
+        let steps = Vec::from_iter(whole.answers.iter().map(|(_, done, state, _)| (*done, state.clone())));
         (0..script.steps.len()).into_par_iter().for_each(|full_from| {
             in_case(format_args!("seed {seed}, step {full_from}"), || {
                 let disk = SimFs::default();
@@ -351,7 +350,8 @@ fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_compacted_if_it_has_a
                     reclaimed.is_ok() || (!has_reserve && reclaimed == Err(Error::Full)),
                     "{reclaimed:?}"
                 );
-                assert_recovers(&disk, &steps[full_from..].to_vec());
+                let durable = whole.answers[..=full_from].iter().rposition(|answer| answer.3).unwrap();
+                assert_recovers(&disk, &steps[durable..].to_vec());
             });
         });
     }

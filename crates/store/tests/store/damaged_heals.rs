@@ -1,12 +1,12 @@
-//! Damage to a heal does not cost a validator's store the root that it had confirmed, nor any sound page.
+//! Damage to a heal costs a validator's store no sound page, nor the root under a heal that has not ended.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, TrustedHeader};
-use larkspur_simfs::SimFs;
-use larkspur_store::{Applied, Options, SavedBlock, Store, Submitted};
+use larkspur_simfs::{SectorHarm, SimFs};
+use larkspur_store::{Options, SavedBlock, Store, Submitted};
 use larkspur_trie::{Span, Tree};
 use rayon::prelude::*;
 
@@ -42,28 +42,40 @@ fn after_a_heal(seed: u64) -> (Validator, Vec<PathBuf>, World) {
 }
 
 #[test]
-fn a_heal_whose_end_is_lost_is_rolled_back() {
+fn a_heal_whose_last_manifest_is_lost_twice_is_rolled_back() {
     for seed in sweep_seeds() {
         let (validator, _, later) = after_a_heal(seed);
-        let healed = signed(*later.header());
-        let disk = validator.without_its_end();
+        let disk = validator.disk.copy();
+        for path in disk.index_log_files().pop().unwrap() {
+            disk.flip_bit(&path, disk.size(&path) - 1);
+        }
         let store = recover(&disk, &options(), None);
         validator.assert_has_confirmed_root(&store);
-        assert_eq!(store.lost_base(), Some(healed), "its floor has fallen");
+        assert_eq!(store.lost_base(), Some(signed(*later.header())), "its floor has fallen");
     }
 }
 
-/// Asserts that a store which has healed still has one of its two roots, and its floor.
-fn assert_has_a_root(store: &Store, confirmed: &TrustedHeader, healed: &TrustedHeader) {
-    world::assert_consistent(store);
-    assert!(store.has_base(), "a sector has cost both roots");
-    if store.head().is_some() {
-        store.audit(|_| {}).unwrap();
-    }
-    if store.head().as_ref() != Some(healed) {
-        assert_eq!(store.base().as_ref(), Some(confirmed));
-        assert_eq!(store.lost_base().as_ref(), Some(healed), "its floor has fallen");
-    }
+fn assert_has_root(store: &Store, healed: &TrustedHeader) {
+    assert_eq!(store.audit(|_| {}).unwrap().header, *healed);
+}
+
+/// No sector since the `earlier` files costs the `healed` root while it has its parity. Without that, `check` is shown
+/// the store, and the root comes back with the sector.
+fn assert_outlasts_each_sector(
+    validator: &Validator,
+    earlier: &[PathBuf],
+    healed: &TrustedHeader,
+    check: impl Fn(&SimFs) + Sync,
+) {
+    let harm = |disk: &SimFs, path: &Path, at| disk.harm_sector(path, at, SectorHarm::Unreadable);
+    validator.sweep_with(earlier, harm, |store, _| assert_has_root(store, healed));
+    validator.sweep_disks(earlier, |store, disk| {
+        assert_has_cut_nothing_off(store, healed);
+        check(disk);
+        let back = disk.copy();
+        back.files().iter().for_each(|path| back.make_unreadable(path, 0..0));
+        assert_has_root(&recover(&back, &validator.options, None), healed);
+    });
 }
 
 /// The heal has changed over half of these slots, and one sector costs under a quarter.
@@ -77,32 +89,21 @@ fn assert_has_healed_slots(store: &Store, later: &World) {
 }
 
 #[test]
-fn no_sector_of_a_heal_that_has_just_ended_costs_both_its_root_and_the_one_under_it() {
+fn no_sector_of_a_heal_that_has_just_ended_costs_its_root_for_good_or_any_sound_page() {
     for seed in sweep_seeds() {
-        let (mut validator, earlier, later) = after_a_heal(seed);
-        let healed = signed(*later.header());
+        let (validator, earlier, later) = after_a_heal(seed);
         let accounts = later.range(&validator.store, Tree::Accounts, Span::ALL, usize::MAX);
-        for has_snapshot in [false, true] {
-            if has_snapshot {
-                // It has only the heal's pages.
-                validator.disk = validator.disk.copy();
-                validator.disk.repair_store(options()).unwrap();
-            }
-            validator.sweep_disks(&earlier, |store, disk| {
-                assert_has_a_root(store, &validator.head, &healed);
-                if store.head().is_none() {
-                    // The slots are hidden while their account is lost.
-                    let mut store = disk.copy().open_store(options()).unwrap();
-                    store.write(&accounts).unwrap();
-                    assert_has_healed_slots(&store, &later);
-                }
-            });
-        }
+        assert_outlasts_each_sector(&validator, &earlier, &signed(*later.header()), |disk| {
+            // The slots are hidden while their account is lost.
+            let mut store = disk.copy().open_store(options()).unwrap();
+            store.write(&accounts).unwrap();
+            assert_has_healed_slots(&store, &later);
+        });
     }
 }
 
 #[test]
-fn nor_does_one_in_a_store_whose_first_files_are_gone() {
+fn no_sector_of_a_heal_costs_its_root_for_good_in_a_store_whose_first_files_are_gone() {
     let small_files = Options { file_bytes: 100_000, retained_roots: 2, ..options() };
     let mut validator = Validator::new(World::sized(0, 100, 400), small_files);
     while validator.disk.files().contains(&"/state/00000001.log".into()) {
@@ -117,20 +118,13 @@ fn nor_does_one_in_a_store_whose_first_files_are_gone() {
     later.finish(&later.import(&SimFs::default(), options()), &mut validator.store);
     validator.store.declare(healed.clone()).unwrap();
     validator.store.save_applied(&[]).unwrap();
-    validator.disk = validator.disk.copy();
-    validator.disk.repair_store(validator.options.clone()).unwrap();
-    validator.sweep(&earlier, |store| assert_has_a_root(store, &validator.head, &healed));
+    assert_outlasts_each_sector(&validator, &earlier, &healed, |_| {});
 }
 
-/// The disk of one that has healed and has a bad sector in the middle of that heal, with or without a snapshot
-/// from before. Also its confirmed state, and the healed one with a peer that has it.
-fn with_a_damaged_heal(has_snapshot: bool) -> (SimFs, Validator, World, Store) {
-    let (mut validator, _, later, peer) = before_a_heal(0, options());
-    if has_snapshot {
-        validator.disk = validator.disk.copy();
-        validator.disk.repair_store(options()).unwrap();
-    }
-    let (mut validator, earlier) = validator.restart();
+/// The disk of one that has healed and has a bad sector in the middle of that heal.
+/// Also its confirmed state, and the healed one with a peer that has it.
+fn with_a_damaged_heal() -> (SimFs, Validator, World, Store) {
+    let (mut validator, earlier, later, peer) = before_a_heal(0, options());
     later.finish(&peer, &mut validator.store);
     validator.store.declare(signed(*later.header())).unwrap();
     validator.store.save_applied(&[]).unwrap();
@@ -142,38 +136,27 @@ fn with_a_damaged_heal(has_snapshot: bool) -> (SimFs, Validator, World, Store) {
 }
 
 #[test]
-fn either_a_peer_or_the_next_block_leads_on_from_a_damaged_heal_wherever_its_repair_crashes() {
-    for has_snapshot in [false, true] {
-        let (disk, validator, later, peer) = with_a_damaged_heal(has_snapshot);
-        let healed = signed(*later.header());
-        let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
-        moments.par_iter().chain([&disk]).enumerate().for_each(|(at, moment)| {
-            in_case(format_args!("snapshot: {has_snapshot}, change {at}"), || {
-                let disk = crashed(moment, at % CRASHES.len(), at);
-                let mut store = recover(&disk, &options(), None);
-                assert_has_a_root(&store, &validator.head, &healed);
-                while store.maintain().unwrap() {}
-                assert_has_healed_slots(&store, &later);
+fn either_a_peer_or_the_sector_leads_on_from_a_damaged_heal_wherever_its_repair_crashes() {
+    let (disk, _, later, peer) = with_a_damaged_heal();
+    let healed = signed(*later.header());
+    let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+    moments.par_iter().chain([&disk]).enumerate().for_each(|(at, moment)| {
+        in_case(at, || {
+            let disk = crashed(moment, at % CRASHES.len(), at);
+            let mut store = recover(&disk, &options(), None);
+            assert_has_cut_nothing_off(&store, &healed);
+            while store.maintain().unwrap() {}
+            assert_has_healed_slots(&store, &later);
 
-                let alone = disk.copy();
-                later.finish(&peer, &mut store);
-                store.declare(healed.clone()).unwrap();
-                drop(store);
-                assert_eq!(recover(&disk, &options(), None).audit(|_| {}).unwrap().header, healed);
+            let alone = disk.copy();
+            later.finish(&peer, &mut store);
+            drop(store);
+            assert_has_root(&recover(&disk, &options(), None), &healed);
 
-                let mut world = validator.world.clone();
-                let block = [world.block()];
-                let mut store = alone.open_store(options()).unwrap();
-                let applied = world::submit(&mut store, &block, world.header());
-                assert!(matches!(applied, Ok(Applied::MustReopen)), "{applied:?}");
-                drop(store);
-                let mut store = alone.open_store(options()).unwrap();
-                validator.assert_has_confirmed_root(&store);
-                let applied = world::submit(&mut store, &block, world.header());
-                assert!(matches!(applied, Ok(Applied::Checked)), "{applied:?}");
-            });
+            alone.files().iter().for_each(|path| alone.make_unreadable(path, 0..0));
+            assert_has_root(&recover(&alone, &options(), None), &healed);
         });
-    }
+    });
 }
 
 #[test]
@@ -239,15 +222,14 @@ fn no_sector_costs_a_base_that_has_just_been_pinned() {
 }
 
 #[test]
-fn the_loss_of_the_snapshot_is_no_loss_of_records_to_a_store_that_has_given_up_its_base() {
+fn the_loss_of_a_copy_of_the_index_is_no_loss_of_records_to_a_store_that_has_given_up_its_base() {
     let (Validator { mut store, disk, .. }, _, later, peer) = before_a_heal(0, world::options());
     store.write(&later.range(&peer, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
     let giant = Tree::Storage(B256::repeat_byte(7));
     store.write(&later.range(&peer, giant, Span::ALL, 1_000)).unwrap();
     store.reclaim().unwrap();
     drop(store);
-    assert!(disk.files().contains(&"/state/index".into()));
-    disk.replace(Path::new("/state/index"), None);
+    crate::index_log::lose_copy(&disk, "a");
     disk.repair_store(world::options()).unwrap();
     let store = disk.open_store(world::options()).unwrap();
     assert!(!store.has_base() && !store.has_lost_records());
@@ -278,14 +260,14 @@ fn code_that_only_a_lost_page_of_a_heal_names_stays_when_the_root_under_that_is_
 }
 
 #[test]
-fn a_stop_that_ends_the_compaction_of_a_full_disk_does_not_cost_a_pinned_base() {
-    let (disk, validator, ..) = with_a_damaged_heal(false);
-    let options = Options { give_up_root: Some(validator.head.number), ..options() };
+fn a_stop_that_ends_the_compaction_of_a_full_disk_does_not_cost_a_kept_checkpoint() {
+    let (disk, _, later, _) = with_a_damaged_heal();
+    let options = Options { give_up_root: Some(later.header().number), ..options() };
     let mut store = recover(&disk, &options, None);
     assert!(store.position().is_pinned());
     disk.set_capacity(Some(disk.used_bytes() + 100_000));
     store.recover_room(|| false).unwrap();
-    assert!(store.has_base(), "it has not tried what compaction would free");
+    assert!(store.position().is_pinned(), "it has not tried what compaction would free");
     store.recover_room(|| true).unwrap();
-    assert!(!store.has_base());
+    assert!(!store.position().is_pinned());
 }

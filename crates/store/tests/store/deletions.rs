@@ -1,21 +1,19 @@
-//! What was deleted stays so without the snapshot, though the record that deleted it has been compacted away.
+//! What was deleted stays so with either copy of the index log, though its records are still in the log and the entry that deleted
+//! it has been cleaned away.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{AccountChange, Block};
-use larkspur_simfs::{Record, SimFs, StoreFile};
+use larkspur_simfs::SimFs;
 use larkspur_store::{Options, Store};
 
-use crate::crashes::is_log;
+use crate::index_log::without_copy;
 use crate::layout::{self, change, commit, commit_block, follow_until_compacted, key, with_code};
 use crate::recovery::flip_in;
-use crate::snapshots::rebuilt;
 use crate::world::Summary;
 
 const FIRST: &str = "/state/00000001.log";
-pub(crate) const CLEAR: u8 = 3;
-const DELETIONS: u8 = 32;
 const CONTRACT: B256 = B256::ZERO;
 
 /// A store whose first file has a tree of 16 pages, and so much else that it is never compacted.
@@ -35,37 +33,18 @@ fn delete(account: B256) -> AccountChange {
     AccountChange { key: account, ..AccountChange::default() }
 }
 
-/// Has the second file compacted away, and then loses the snapshot.
-fn assert_log_is_enough(disk: &SimFs, mut store: Store) -> Store {
+/// Has the second file compacted away and the whole index log cleaned, and then loses a copy of that.
+fn assert_stays_deleted(disk: &SimFs, mut store: Store) -> Store {
+    let [newest, _] = disk.index_log_files().pop().unwrap();
     follow_until_compacted(&mut store, disk, "/state/00000002.log");
+    while disk.files().contains(&newest) {
+        commit(&mut store, []);
+    }
     assert!(disk.files().contains(&FIRST.into()), "nothing is left that could come back");
-    let rebuilt = rebuilt(disk, &layout::options());
-    assert_eq!(Summary::of(&rebuilt), Summary::of(&store));
-    rebuilt.audit(|_| {}).unwrap();
-    rebuilt
-}
-
-/// A copy of `sound` with a flipped bit in every record of these kinds.
-pub(crate) fn without_records(sound: &SimFs, kinds: &[u8]) -> SimFs {
-    let disk = sound.copy();
-    for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let records = StoreFile::read(&disk, &path).records;
-        for record in records.iter().filter(|it| kinds.contains(&it.payload[0])) {
-            disk.flip_bit(&path, record.at.end - 1);
-        }
-    }
-    disk
-}
-
-/// Every record of deletions, with its file.
-pub(crate) fn copies(disk: &SimFs) -> Vec<(PathBuf, Record)> {
-    let mut copies = Vec::new();
-    for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let mut records = StoreFile::read(disk, &path).records;
-        records.retain(|record| record.payload[0] == DELETIONS);
-        copies.extend(records.into_iter().map(|record| (path.clone(), record)));
-    }
-    copies
+    let opened = without_copy(disk, "a", &layout::options());
+    assert_eq!(Summary::of(&opened), Summary::of(&store));
+    opened.audit(|_| {}).unwrap();
+    opened
 }
 
 #[test]
@@ -77,23 +56,23 @@ fn a_tree_that_is_made_again_has_none_of_its_old_pages_under_its_empty_paths() {
     store.close().unwrap();
     let mut store = open(&disk);
     commit(&mut store, [change(CONTRACT, (0..2_000).map(key).filter(|it| it[0] < 128), &[9; 32])]);
-    assert_log_is_enough(&disk, store);
+    assert_stays_deleted(&disk, store);
 }
 
 #[test]
-fn a_torn_write_stays_out_after_the_file_that_followed_it_has_gone() {
+fn a_write_that_was_never_committed_stays_out_after_the_file_that_followed_it_has_gone() {
     let disk = SimFs::default();
     let mut store = disk.open_store(Options::default()).unwrap();
     commit(&mut store, [change(CONTRACT, (0..20_000).map(key), &[7; 32])]);
-    let torn = disk.copy();
+    let marks = ["/state/mark.a", "/state/mark.b"].map(|it| (Path::new(it), disk.read(Path::new(it))));
     commit(&mut store, [delete(CONTRACT)]);
-    // The power went when all of that write was on the disk but its first bytes.
-    let mut bytes = disk.read(Path::new(FIRST));
-    bytes[torn.size(Path::new(FIRST))..][..8].fill(0);
-    torn.replace(Path::new(FIRST), Some(bytes));
+    // The power went when all of that write was on the disk but its mark.
+    let torn = disk.copy();
+    marks.into_iter().for_each(|(path, bytes)| torn.replace(path, Some(bytes)));
     let mut store = open(&torn);
+    assert!(store.torn_bytes() > 0 && store.stored_bytes() > 1_000_000);
     commit(&mut store, [change(key(2), [], &[])]);
-    assert_log_is_enough(&torn, store);
+    assert_stays_deleted(&torn, store);
 }
 
 #[test]
@@ -106,25 +85,25 @@ fn code_that_was_collected_does_not_come_back() {
     while store.reader().code(&keccak256(&code)).unwrap().is_some() {
         commit(&mut store, []);
     }
-    assert_eq!(assert_log_is_enough(&disk, store).reader().code(&keccak256(&code)), Ok(None));
+    assert_eq!(assert_stays_deleted(&disk, store).reader().code(&keccak256(&code)), Ok(None));
 }
 
 #[test]
-fn a_page_that_a_repair_set_back_to_its_base_gets_none_of_its_earlier_deltas() {
+fn a_page_whose_delta_is_lost_goes_back_to_the_delta_before_and_stays_there() {
     let disk = with_old_tree();
     let mut store = open(&disk);
     commit(&mut store, [change(CONTRACT, [key(0)], &[0xaa; 32])]);
     commit(&mut store, [change(CONTRACT, [key(0)], &[0xab; 32])]);
     drop(store);
-    // This leaves a snapshot, which names the second delta.
-    disk.repair_store(layout::options()).unwrap();
     flip_in(&disk, &[0xab; 32]);
     assert_eq!(disk.repair_store(layout::options()).unwrap().lost_pages.len(), 1);
-    assert_eq!(Summary::of(&rebuilt(&disk, &layout::options())), Summary::of(&open(&disk)));
+    let store = without_copy(&disk, "a", &layout::options());
+    assert_eq!(store.reader().working().slot(&CONTRACT, &key(0)), Ok(B256::repeat_byte(0xaa).into()));
+    assert_eq!(Summary::of(&store), Summary::of(&open(&disk)));
 }
 
 #[test]
-fn endless_wipes_add_nothing_to_what_is_carried_forward() {
+fn endless_wipes_do_not_make_the_index_log_grow() {
     let disk = with_old_tree();
     let mut store = open(&disk);
     for round in 0..100 {
@@ -134,34 +113,24 @@ fn endless_wipes_add_nothing_to_what_is_carried_forward() {
         commit(&mut store, made.chain(accounts(round).map(delete)));
     }
     // Ten trees are alive, each with empty paths, and a thousand have been.
-    let largest = copies(&disk).iter().map(|(_, record)| record.at.len()).max().unwrap();
-    assert!(largest < 500, "a copy has {largest} bytes");
-    assert_eq!(Summary::of(&rebuilt(&disk, &layout::options())), Summary::of(&store));
+    let index_bytes = store.reader().sizes().unwrap().index;
+    assert!(index_bytes < 3 * layout::options().file_bytes, "it has {index_bytes} bytes");
+    assert_eq!(Summary::of(&without_copy(&disk, "b", &layout::options())), Summary::of(&store));
 }
 
-/// Empties pages of a tree that lives on. Then all that could say so is lost, but for the pages and deltas.
+/// Empties pages of a tree that lives on, and fills them again.
 #[test]
-fn the_root_outlasts_the_snapshot_and_every_copy_of_a_deletion() {
+fn the_pages_that_a_tree_has_lost_do_not_come_back() {
     let disk = with_old_tree();
     let mut store = open(&disk);
-    let assert_pages_are_enough = |store: &Store| {
-        let rebuilt = rebuilt(&without_records(&disk, &[CLEAR, DELETIONS]), &layout::options());
-        crate::world::assert_consistent(&rebuilt);
-        assert!(rebuilt.head() == store.head(), "pages that were deleted have come back");
-    };
-    // The later steps change, empty and fill the pages that named the holes, and the holes themselves.
     let steps: [(_, &[u8]); 6] =
         [(0..8, &[]), (8..9, &[8; 32]), (8..9, &[]), (2..3, &[9; 32]), (14..16, &[]), (2..3, &[])];
     for (nibbles, value) in steps {
         let keys = (0..800).map(key).filter(|it| nibbles.contains(&(it[0] >> 4)));
         commit(&mut store, [change(CONTRACT, keys, value)]);
-        assert_pages_are_enough(&store);
-        for round in 1..8 {
-            commit(&mut store, [change(key(2), (0..2_000).map(key), &[round; 32])]);
-        }
-        assert!(disk.files().contains(&FIRST.into()), "nothing is left that could come back");
-        assert_pages_are_enough(&store);
+        let opened = without_copy(&disk, "a", &layout::options());
+        crate::world::assert_consistent(&opened);
+        assert_eq!(opened.head(), store.head());
     }
-    follow_until_compacted(&mut store, &disk, "/state/00000002.log");
-    assert_pages_are_enough(&store);
+    assert_stays_deleted(&disk, store);
 }

@@ -25,7 +25,7 @@ fn followed() -> (World, SimFs) {
 fn places(disk: &SimFs) -> Vec<(PathBuf, usize)> {
     let mut places = Vec::new();
     for path in disk.files() {
-        if is_log(&path) || path.ends_with("index") || path.ends_with("mark") {
+        if is_log(&path) || SimFs::other_copy(&path).is_some() {
             places.extend((0..disk.size(&path)).step_by(1_500).map(|at| (path.clone(), at)));
         }
     }
@@ -59,7 +59,7 @@ fn that_holds_for_the_mark_and_the_block_log_of_a_running_store() {
         let disk = sound.copy();
         let _running = disk.open_store(options()).unwrap();
         let path =
-            if is_mark { "/state/mark".into() } else { disk.block_log_files().pop().unwrap() };
+            if is_mark { "/state/mark.a".into() } else { disk.block_log_files().pop().unwrap() };
         (0..disk.size(&path)).step_by(10).for_each(|at| disk.flip_bit_under_cache(&path, at));
         let checked = Store::check_device(Arc::new(disk.clone()), Path::new(SimFs::STORE));
         assert_eq!(checked, verify(&without_unsynced(&disk), SimFs::STORE), "{path:?}");

@@ -126,11 +126,11 @@ fn a_view_reads_the_same_on_another_thread_while_its_files_are_compacted_away() 
 fn a_store_of_a_later_format_is_refused_and_not_taken_for_damaged() {
     let dir = tempfile::tempdir().unwrap();
     drop(Store::open(dir.path(), options()).unwrap());
-    let mut header = fs::read(dir.path().join("mark")).unwrap();
+    let mut header = fs::read(dir.path().join("mark.b")).unwrap();
     header[8] = 99;
     let checksum = XxHash3_64::oneshot(&header[..40]);
     header[40..48].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(dir.path().join("mark"), header).unwrap();
+    fs::write(dir.path().join("mark.b"), header).unwrap();
 
     let before = files(dir.path());
     let refusal = Error::OtherFormat { found: 99, oldest: 10, expected: larkspur_store::FORMAT };

@@ -46,7 +46,7 @@ fn slots(account: u64, value: u8) -> AccountChange {
     change(key(account), (0..50).map(key), &[value; 32])
 }
 
-/// Leaves the store with a snapshot, so that an opening reads none of the files so far.
+/// Closes the store after a further write.
 fn close(mut store: Store) {
     commit(&mut store, [change(key(99), (0..500).map(key), &[9; 32])]);
     store.close().unwrap();
@@ -84,7 +84,7 @@ fn code_of_a_twin_is_not_read() {
 
 /// The index is made from those records, so it agrees with them.
 #[test]
-fn a_file_of_a_twin_is_not_replayed() {
+fn the_last_pages_of_a_twin_are_not_read() {
     let live = |mut store: Store, value| {
         commit(&mut store, [slots(1, value)]);
         commit(&mut store, [change(key(2), [], &[])]);
@@ -95,8 +95,8 @@ fn a_file_of_a_twin_is_not_replayed() {
 /// Our next write is too large for a delta and replaces its one page, so the root is right.
 /// Only the chain of commits shows that our code is missing.
 #[test]
-fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
-    // Each opening writes a file of its own, and these are too small for a snapshot.
+fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_read() {
+    // Each opening writes a file of its own.
     let open = |disk: &SimFs| disk.open_store(Options::default());
     let ours = SimFs::default();
     commit(&mut open(&ours).unwrap(), [change(key(0), [], &[])]);
@@ -109,7 +109,8 @@ fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
     commit(&mut open(&ours).unwrap(), (2..20).map(|account| change(key(account), [], &[])));
     let path = Path::new("/state/00000002.log");
     ours.replace(path, Some(twin.read(path)));
-    assert!(matches!(open(&ours), Err(Error::Damaged(why)) if why.contains("another store")));
+    let read = open(&ours).and_then(|store| store.reader().code(&alloy_primitives::keccak256([1; 99])));
+    assert!(matches!(read, Err(Error::Damaged(_))), "{read:?}");
 }
 
 /// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
@@ -136,7 +137,7 @@ fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_m
     // The location follows the kind, the tree, the path and the hash.
     delta.payload[1 + 33 + 1 + 33] ^= 1;
     file.write(&disk, path);
-    crate::snapshots::rebuilt(&disk, &layout::options()).audit(|_| {}).unwrap();
+    crate::index_log::without_copy(&disk, "a", &layout::options()).audit(|_| {}).unwrap();
 
     let mut store = open();
     commit(&mut store, [AccountChange { key: key(3), ..AccountChange::default() }]);

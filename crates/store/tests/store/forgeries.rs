@@ -102,32 +102,33 @@ fn a_leaf_that_is_malformed_under_a_valid_checksum_is_damage_to_reads_and_to_blo
 }
 
 #[test]
-fn a_store_whose_pages_do_not_have_its_root_does_not_open() {
+fn a_store_whose_index_does_not_have_its_root_does_not_open() {
     let sound = SimFs::default();
     World::sized(0, 1, 0).import(&sound, options());
-    let disk = forged(&sound, Path::new("/state/00000001.log"), |file| {
-        let is_page = |it: Holds| matches!(it, Holds::Leaves(Tree::Accounts, _));
-        // This is in the page's hash, which follows its kind, its tree and its path.
-        file.records.iter_mut().find(|it| is_page(it.holds())).unwrap().payload[10] ^= 1;
+    let disk = forged(&sound, Path::new("/state/index.00000001.a"), |file| {
+        // The accounts have one page, so the root is in its entry, and later in the manifest.
+        let root = sound.copy().open_store(options()).unwrap().root();
+        let mut payloads = file.records.iter_mut().map(|record| &mut record.payload);
+        let root_in = |payload: &[u8]| payload.windows(32).position(|it| it == root);
+        let payload = payloads.find(|it| root_in(it).is_some()).unwrap();
+        let at = root_in(payload).unwrap();
+        payload[at] ^= 1;
     });
     assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
 }
 
 #[test]
-fn the_snapshot_or_the_mark_of_another_store_is_not_believed() {
+fn the_index_log_or_the_mark_of_another_store_is_not_believed() {
     let (mut world, sound) = (World::sized(0, 100, 200), SimFs::default());
     let mut store = world.import(&sound, options());
     (0..8).for_each(|_| world.follow(&mut store).unwrap());
-    let foreign = |name| {
-        forged(&sound, Path::new(name), |file| {
+    let foreign = |path: &Path| {
+        forged(&sound, path, |file| {
             file.header[2] ^= 1;
             file.header[4] += 1 << 32;
         })
     };
-    assert_eq!(audited(&foreign("/state/mark")).unwrap().head(), store.head());
-
-    let disk = foreign("/state/index");
-    assert!(matches!(audited(&disk), Err(Error::Damaged(_))));
-    disk.repair_store(options()).unwrap();
-    world::assert_consistent(&disk.open_store(options()).unwrap());
+    for path in sound.files().iter().filter(|path| SimFs::other_copy(path).is_some()) {
+        assert_eq!(audited(&foreign(path)).unwrap().head(), store.head(), "{path:?}");
+    }
 }

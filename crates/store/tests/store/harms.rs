@@ -14,7 +14,7 @@ use larkspur_store::{Error, Repair, Store};
 use larkspur_trie::{Proven, Span, Tree};
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, crashed, without_unsynced};
+use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
 use crate::world::{self, Summary, World, in_case, open_checked, options, sweep_seeds};
 
 const SECTOR_BYTES: usize = 512;
@@ -130,7 +130,7 @@ impl Victim {
         disk.open_store(options()).unwrap().reclaim().unwrap();
         let mut store = disk.open_store(options()).unwrap();
         world.follow(&mut store).unwrap();
-        assert!(disk.files().contains(&"/state/index".into()));
+        assert!(!disk.files().contains(&"/state/00000001.log".into()));
         Self::new(world, &disk, &store)
     }
 
@@ -182,7 +182,7 @@ impl Victim {
         let touched = harm.apply(&disk, path);
         let is_touched = |at: &Range<usize>| at.start < touched.end && touched.start < at.end;
         let harmed = Vec::from_iter(file.records.iter().filter(|record| is_touched(&record.at)));
-        let mut held = Vec::from_iter(harmed.iter().map(|record| record.holds()));
+        let held = Vec::from_iter(harmed.iter().map(|record| record.holds()));
         self.assert_nothing_wrong_is_read(&disk);
 
         let mut repair = Repair::default();
@@ -195,16 +195,10 @@ impl Victim {
         }
         let mut store = open_checked(&disk).unwrap();
         world::assert_consistent(&store);
-        if !held.contains(&Holds::Commit) {
-            assert!(*store.gaps() == self.summary.gaps && store.tip() == self.summary.tip);
-            assert_eq!(store.base(), self.summary.base);
-        }
-        if store.head().is_some_and(|head| Some(head) != self.summary.base) {
-            // The last commit is lost, and the store is whole at the root before it. To be so it
-            // has dropped the first records of that write too.
-            let before = file.records.iter().take_while(|record| record.at.end <= touched.start);
-            let before = Vec::from_iter(before.map(|record| record.holds()));
-            held.extend(before.rsplit(|it| *it == Holds::Commit).next().unwrap());
+        assert!(*store.gaps() == self.summary.gaps && store.tip() == self.summary.tip);
+        assert_eq!(store.base(), self.summary.base);
+        if !is_log(path) {
+            assert!(!repair.has_read_all && Summary::of(&store) == self.summary, "it has a second copy");
         }
         let fetched = self.fetch_again(&mut store, &held, &repair);
         self.world.finish(&self.source, &mut store);
@@ -297,23 +291,6 @@ fn no_harm_to_a_following_store_costs_more_than_the_harmed_records_held() {
 #[test]
 fn no_harm_to_a_joining_store_costs_more_than_the_harmed_records_held() {
     sweep_seeds().for_each(|seed| Victim::joining(seed).suffer_every_harm(seed));
-}
-
-#[test]
-fn the_loss_of_the_snapshot_costs_no_leaf_however_many_files_have_been_compacted_away() {
-    sweep_seeds().flat_map(|seed| seed * 4..seed * 4 + 4).par_bridge().for_each(|seed| {
-        let (mut world, disk) = (World::sized(seed, 100, 200), SimFs::default());
-        let (mut store, index) = (world.import(&disk, options()), Path::new("/state/index"));
-        for block in 0..60 {
-            world.follow(&mut store).unwrap();
-            if block % 3 == 2 && disk.files().contains(&index.into()) {
-                let victim = Victim::new(world.clone(), &disk, &store);
-                let file = StoreFile::read(&victim.disk, index);
-                let suffer = || victim.suffer(index, &file, &Harm::Lose);
-                in_case(format_args!("seed {seed}, block {block}"), suffer);
-            }
-        }
-    });
 }
 
 /// Copies of a following store with each of its files lost, and with a sector of each zeroed,

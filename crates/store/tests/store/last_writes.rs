@@ -24,7 +24,7 @@ fn no_sector_of_the_last_blocks_costs_the_confirmed_root() {
 }
 
 #[test]
-fn nor_does_one_once_a_snapshot_has_followed_them() {
+fn no_sector_of_them_costs_it_once_a_repair_has_followed_them() {
     for seed in sweep_seeds() {
         let (mut validator, earlier) = after_blocks(seed);
         validator.disk = validator.disk.copy();
@@ -45,7 +45,6 @@ fn nor_does_one_of_the_first_blocks_after_a_repair() {
     }
 }
 
-/// The first repair's snapshot has a debt, and the sector may take the commit that has paid it.
 #[test]
 fn nor_does_one_of_what_the_saved_blocks_have_brought_back() {
     let (mut validator, _) = Validator::new(World::sized(0, 60, 0), options()).restart();
@@ -86,7 +85,7 @@ fn nor_does_one_of_the_last_block_in_a_store_that_is_being_compacted() {
 }
 
 #[test]
-fn a_repair_that_goes_back_says_so_and_may_crash_at_any_call() {
+fn a_repair_that_takes_pages_back_to_earlier_versions_says_so_and_may_crash_at_any_call() {
     let (validator, earlier) = after_blocks(0);
     let mut damaged = sectors_since(&validator.disk, &earlier).into_iter().map(|(path, at)| {
         let disk = validator.disk.copy();
@@ -94,11 +93,11 @@ fn a_repair_that_goes_back_says_so_and_may_crash_at_any_call() {
         disk
     });
     let goes_back =
-        |disk: &SimFs| disk.copy().repair_store(options()).unwrap().went_back_to.is_some();
+        |disk: &SimFs| disk.copy().repair_store(options()).unwrap().lost_pages.len() > 1;
     let disk = damaged.find(goes_back).unwrap();
     let (repair, moments) = disk.record(|| disk.repair_store(options()).unwrap());
     let report = repair.to_string();
-    assert!(report.contains("went back to") && !report.contains("lost 0 pages"), "{report}");
+    assert!(report.contains("the slots of") && !report.contains("lost 0 pages"), "{report}");
     moments.par_iter().enumerate().for_each(|(at, moment)| {
         for way in 0..CRASHES.len() {
             let store = in_case(at, || recover(&crashed(moment, way, at), &options(), None));

@@ -2,7 +2,7 @@
 //! nowhere else on its disk.
 
 use std::collections::HashSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, U256, keccak256};
@@ -86,12 +86,7 @@ fn with_a_file_of_a_twin(saves_blocks: bool, splits: bool) -> Validator {
     if !splits {
         world.set(&accounts(9), &[]);
     }
-    let mut validator = Validator::new(world, options());
-    if !splits {
-        // Without a snapshot, replay would pass over a file that a later opening has listed as dead.
-        validator.disk = validator.disk.copy();
-        validator.disk.repair_store(options()).unwrap();
-    }
+    let validator = Validator::new(world, options());
     let (mut validator, _) = validator.restart();
     let (world, disk, head) =
         (validator.world.clone(), validator.disk.copy(), validator.head.clone());
@@ -157,51 +152,66 @@ fn after_a_split() -> (Validator, Leaves) {
     }
 }
 
-/// Flips a bit of the last copy of `key` in the log.
-fn rot_newest(disk: &SimFs, key: &B256) {
+/// Where the last copy of `key` is in the log.
+fn newest(disk: &SimFs, key: &B256) -> (PathBuf, usize) {
     let copies = disk.files().into_iter().filter(|path| is_log(path)).filter_map(|path| {
         let at = disk.read(&path).windows(16).rposition(|it| it == &key[16..])?;
         Some((path, at))
     });
-    let (path, at) = copies.max().unwrap();
+    copies.max().unwrap()
+}
+
+fn rot_newest(disk: &SimFs, key: &B256) {
+    let (path, at) = newest(disk, key);
     disk.flip_bit(&path, at);
 }
 
-/// Has the newest copy of `key` go bad, with and without a snapshot, in a store that is open or closed.
+/// Has the newest copy of `key` go bad, with and without an earlier repair, in a store that is open or closed.
 fn assert_outlasts_the_page_of(key: &B256, validator: &Validator) {
-    for (has_snapshot, is_running) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (is_repaired, is_running) in [(false, false), (false, true), (true, false), (true, true)] {
         let disk = validator.disk.copy();
-        if has_snapshot {
+        if is_repaired {
             disk.repair_store(validator.options.clone()).unwrap();
         }
         let running = is_running.then(|| disk.open_store(validator.options.clone()).unwrap());
         rot_newest(&disk, key);
-        in_case(format_args!("snapshot: {has_snapshot}, running: {is_running}"), || {
+        in_case(format_args!("repaired: {is_repaired}, running: {is_running}"), || {
             validator.assert_has_confirmed_root(&recover(&disk, &validator.options, running));
             let store = recover(&disk, &validator.options, None);
             validator.assert_has_confirmed_root(&store);
             assert_eq!(store.stored_bytes(), validator.store.stored_bytes());
             drop(store);
-            disk.replace(Path::new("/state/index"), None);
+            crate::index_log::lose_copy(&disk, "a");
             validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
         });
     }
 }
 
 #[test]
-fn so_does_one_that_goes_bad_by_itself() {
+fn a_page_that_goes_bad_comes_back_from_before_its_split() {
     let (validator, slots) = after_a_split();
     assert_outlasts_the_page_of(&slots.keys()[300], &validator);
 }
 
 #[test]
-fn so_does_one_that_has_a_delta_by_now() {
+fn such_a_page_that_has_a_delta_by_now_comes_back_from_parity_or_else_with_its_sector() {
     let (mut validator, _) = after_a_split();
     let slots = validator.world.state.leaves(Tree::Storage(B256::repeat_byte(7)));
     validator.confirm_unsaved(|world| world.large_block(0, 2, 0));
     let [lost, changed] = [0, 1].map(|at| slots.keys()[slots.len() / 2 + at]);
     assert_eq!(lost[0] >> 4, changed[0] >> 4);
-    assert_outlasts_the_page_of(&lost, &validator);
+    let (path, at) = newest(&validator.disk, &lost);
+    let disk = validator.disk.copy();
+    disk.harm_sector(&path, at..at + 1, SectorHarm::Unreadable);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
+
+    disk.make_unreadable(&path, at..at + 1);
+    let store = recover(&disk, &validator.options, None);
+    assert_has_cut_nothing_off(&store, &validator.head);
+    // It lacks only the changes of that delta.
+    assert_eq!(world::read(&store.reader().working(), Tree::Storage(B256::repeat_byte(7))).keys(), slots.keys());
+    disk.make_unreadable(&path, 0..0);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, Some(store)));
 }
 
 #[test]

@@ -146,18 +146,17 @@ fn the_loss_of_the_last_file_together_with_the_mark_is_not_silent() {
     let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
     drop(world.import(&disk, options()));
     world.follow(&mut disk.open_store(options()).unwrap()).unwrap();
-    disk.replace(&disk.files().into_iter().rfind(|path| is_log(path)).unwrap(), None);
-    let (mark, garbled) = (Path::new("/state/mark"), disk.copy());
-
-    disk.replace(mark, None);
+    disk.index_log_files().pop().unwrap().iter().for_each(|path| disk.replace(path, None));
     assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
-    assert!(disk.repair_store(options()).unwrap().to_string().contains("mark"));
-    assert_eq!(disk.open_store(options()).unwrap().head().unwrap().number, 0);
 
     // A power cut can garble the mark, so that is no damage.
-    garbled.replace(mark, Some(vec![0; 48]));
-    assert!(garbled.open_store(options()).unwrap().has_lost_mark());
-    assert!(!garbled.open_store(options()).unwrap().has_lost_mark());
+    for bytes in [None, Some(vec![0; 48])] {
+        let disk = disk.copy();
+        crate::marks::MARKS.iter().for_each(|mark| disk.replace(Path::new(mark), bytes.clone()));
+        assert!(disk.open_store(options()).unwrap().has_lost_mark());
+        let store = disk.open_store(options()).unwrap();
+        assert!(!store.has_lost_mark() && store.head().unwrap().number == 0);
+    }
 }
 
 /// As when one disk of a volume drops out: with whole files, or with stripes that end near the first bad read.
@@ -191,7 +190,7 @@ fn a_running_store_drops_nothing_while_much_of_it_cannot_be_read() {
 fn a_write_that_fails_on_an_unreadable_mark_replaces_that() {
     let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
     let mut store = world.import(&disk, options());
-    disk.make_unwritable(Path::new("/state/mark"), 0..4096);
+    disk.make_unwritable(Path::new("/state/mark.b"), 0..4096);
     for _ in 0..3 {
         world.follow(&mut store).unwrap();
         for way in 0..CRASHES.len() {

@@ -15,18 +15,17 @@ use crate::world::{Summary, World, in_case, sweep_seeds};
 
 const SECTOR_BYTES: usize = 4 << 10;
 
-/// The files are so small that a few blocks lead to a snapshot. Their sectors have half the real size.
+/// The files are so small that a few blocks fill one. Their sectors have half the real size.
 fn options() -> Options {
     Options { file_bytes: 64_000, ..validator::options() }
 }
 
-/// Whether the file is of the log, a snapshot, or the parity of either.
+/// Whether the file is of the log, of its parity, of the index log or of the mark.
 fn is_protected(path: &Path) -> bool {
     let name = path.file_name().unwrap().to_str().unwrap();
     name.ends_with(".log")
-        || name.ends_with("index")
-        || name.ends_with(".parity") && name != "mark.parity"
-        || name.contains(".parity.")
+        || name.contains(".parity")
+        || SimFs::other_copy(path).is_some()
 }
 
 /// Every sector of every file in the folder `dir`.
@@ -60,10 +59,10 @@ fn for_each_bad_sector(sound: &SimFs, dir: &str, check: impl Fn(&SimFs, &dyn Fn(
     });
 }
 
-/// A validator whose store has a snapshot, and whose block log has none of its blocks.
+/// A validator whose log has several files, and whose block log has none of its blocks.
 fn aged(seed: u64) -> Validator {
     let mut validator = Validator::new(World::sized(seed, 60, 400), options());
-    while !validator.disk.files().contains(&"/state/index".into()) || validator.head.number < 5 {
+    while !validator.disk.files().contains(&"/state/00000003.log".into()) || validator.head.number < 5 {
         validator.confirm_unsaved(World::block);
     }
     validator
@@ -229,7 +228,7 @@ fn a_run_of_eight_bad_sectors_is_mended_in_a_file_of_many_stripes_and_a_longer_r
             let disk = without_unsynced(&sound);
             let run = first * SECTOR_BYTES..(first + sectors) * SECTOR_BYTES;
             disk.harm_sector(path, run, SectorHarm::Zeros);
-            match disk.open_store(options.clone()) {
+            match disk.open_store(options.clone()).and_then(|it| it.reader().scrub(|| true)) {
                 Ok(_) => assert!(is_mended && disk.read(path) == sound.read(path), "{first}"),
                 Err(error) => assert!(!is_mended && matches!(error, Error::Damaged(_)), "{first}"),
             }
@@ -266,7 +265,8 @@ fn the_parity_of_another_store_or_of_a_twin_mends_nothing() {
             let sector = start..ours.size(path).min(start + SECTOR_BYTES);
             disk.harm_sector(path, sector, SectorHarm::Zeros);
             let harmed = disk.read(path);
-            assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+            let scrubbed = disk.open_store(options()).and_then(|it| it.reader().scrub(|| true));
+            assert!(matches!(scrubbed, Err(Error::Damaged(_))));
             assert!(disk.read(path) == harmed);
         }
 
@@ -322,7 +322,8 @@ fn a_disk_with_room_for_a_write_and_none_for_its_parity_takes_the_write_and_prot
     let [roomy, short] = [(); 2].map(|()| SimFs::default());
     let mut stores = [&roomy, &short].map(|disk| disk.open_store(options.clone()).unwrap());
     write(&mut stores[0], 0);
-    let write_bytes = roomy.size(path) - short.size(path);
+    let bytes_in = |disk: &SimFs| disk.files().iter().map(|it| disk.size(it)).sum::<usize>();
+    let write_bytes = bytes_in(&roomy) - bytes_in(&short);
     short.set_capacity(Some(short.used_bytes() + write_bytes as u64 + 100));
     write(&mut stores[1], 0);
 
@@ -330,7 +331,8 @@ fn a_disk_with_room_for_a_write_and_none_for_its_parity_takes_the_write_and_prot
     stores[1].reader().scrub_parity(|| true).unwrap();
     let disk = without_unsynced(&short);
     disk.harm_sector(path, SECTOR_BYTES..2 * SECTOR_BYTES, SectorHarm::Unreadable);
-    assert_eq!(Summary::of(&disk.open_store(options).unwrap()), Summary::of(&stores[0]));
+    let store = disk.open_store(options).unwrap();
+    assert!(store.reader().scrub(|| true) == Ok(true) && Summary::of(&store) == Summary::of(&stores[0]));
 }
 
 #[test]

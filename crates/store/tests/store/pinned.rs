@@ -65,7 +65,6 @@ fn whenever_such_a_heal_crashes_the_disk_has_one_root_or_the_other_and_the_heal_
             if at % 8 == 0 {
                 finish(&disk, &writes, &after).unwrap();
                 assert_commands_see(&disk, &after);
-                assert!(!disk.files().iter().any(|path| path.ends_with("base.index")));
             }
         })
     });
@@ -137,10 +136,10 @@ fn the_loss_or_rot_of_any_file_of_the_heal_costs_only_the_heal() {
 }
 
 #[test]
-fn the_loss_of_the_bases_snapshot_is_damage_and_its_repair_may_crash() {
+fn the_loss_of_a_copy_of_the_bases_index_costs_nothing_and_a_repair_may_crash() {
     let (disk, before, ..) = half_healed();
-    disk.replace(Path::new("/state/base.index"), None);
-    assert!(matches!(disk.open_store(tight()), Err(Error::Damaged(_))));
+    crate::index_log::lose_copy(&disk, "a");
+    assert!(is_pinned(&disk.open_store(tight()).unwrap()));
     let (_, moments) = disk.record(|| disk.repair_store(tight()).unwrap());
     moments.par_iter().enumerate().for_each(|(at, moment)| {
         in_case(at, || {

@@ -112,12 +112,11 @@ fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
     assert!(store.debts().all(|(account, _)| *account != giant));
 }
 
-/// A store that is whole at its base but for one code, and in which a repair without the snapshot
-/// and without the accounts has brought back the pages of `DESTROYED`.
+/// A store that is whole at its base but for one code, and in which the pages of `DESTROYED` have come back with an earlier
+/// version of the accounts, which was then lost too.
 fn with_orphan(code: &Bytes) -> SimFs {
     let disk = SimFs::default();
     let mut store = disk.open_store(layout::options()).unwrap();
-    // The tree is written into a file that stays, and destroyed in one that is compacted away.
     let accounts = vec![
         change(DESTROYED, (0..200).map(key), &[7; 32]),
         with_code(key(2), code),
@@ -125,23 +124,21 @@ fn with_orphan(code: &Bytes) -> SimFs {
     ];
     commit_block(&mut store, Block { accounts, codes: vec![code.clone()] });
     commit(&mut store, [AccountChange { key: DESTROYED, ..AccountChange::default() }]);
-    for path in disk.files().into_iter().filter(|path| is_log(path)).skip(1) {
-        follow_until_compacted(&mut store, &disk, path.to_str().unwrap());
-    }
-    drop(store);
     let source = disk.copy().open_store(layout::options()).unwrap();
-    disk.replace(Path::new("/state/index"), None);
+    let mut versions = Vec::new();
     for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let records = StoreFile::read(&disk, &path).records;
-        for page in
-            records.iter().filter(|it| matches!(it.holds(), Holds::Leaves(Tree::Accounts, _)))
-        {
-            disk.flip_bit(&path, page.at.end - 1);
-        }
+        let records = StoreFile::read(&disk, &path).records.into_iter();
+        let pages = records.filter(|it| matches!(it.holds(), Holds::Leaves(Tree::Accounts, _)));
+        versions.extend(pages.map(|page| (path.clone(), page.at.end - 1)));
+    }
+    for (path, at) in versions.iter().rev() {
+        disk.flip_bit(path, *at);
+        assert!(store.reader().scrub(|| true).is_err());
+        store.mend().unwrap();
     }
     flip_in(&disk, code);
-    disk.repair_store(layout::options()).unwrap();
-    let mut store = disk.open_store(layout::options()).unwrap();
+    assert!(store.reader().scrub(|| true).is_err());
+    store.mend().unwrap();
     store.write(&World::new(0).range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
     let page_bytes = |store: &Store| store.reader().sizes().unwrap().pages;
     assert!(page_bytes(&store) > page_bytes(&source) + 200 * 32, "no page has come back");
@@ -242,14 +239,14 @@ fn the_flat_size_after_a_repair_is_that_of_the_leaves_and_code_that_are_left() {
 
 #[test]
 fn what_a_repair_dropped_is_not_counted_twice_once_it_is_fetched_again() {
-    for loses_snapshot in [false, true] {
+    for loses_index in [false, true] {
         let (world, disk) = (World::new(1), SimFs::default());
         let source = world.import(&SimFs::default(), options());
         world.import(&disk, options()).close().unwrap();
         let logs = disk.files().into_iter().filter(|it| it.extension() == Some("log".as_ref()));
         logs.step_by(2).for_each(|log| disk.replace(&log, None));
-        if loses_snapshot {
-            disk.replace(Path::new("/state/index"), None);
+        if loses_index {
+            disk.index_log_files()[0].iter().for_each(|path| disk.replace(path, None));
         }
         let mut store = open_sound(&disk);
         world.finish(&source, &mut store);

@@ -15,7 +15,6 @@ use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
-use crate::snapshots::rebuilt;
 use crate::world::{self, World, in_case};
 
 /// Those that have all of block 4, and the others.
@@ -170,6 +169,14 @@ fn open(name: &str, disk: &SimFs) -> Store {
     try_open(name, disk).unwrap()
 }
 
+/// The store on a copy of `disk` that has lost its snapshot, after a repair.
+fn rebuilt(disk: &SimFs, options: &Options) -> Store {
+    let disk = disk.copy();
+    disk.replace(Path::new("/state/index"), None);
+    disk.repair_store(options.clone()).unwrap();
+    disk.open_store(options.clone()).unwrap()
+}
+
 /// What a store says of itself. Given the invariant, that fixes every leaf that it has.
 fn describe(store: &Store) -> String {
     let spans = |gaps: &Gaps| {
@@ -272,6 +279,15 @@ fn is_of_this_format(disk: &SimFs, path: &Path) -> bool {
     disk.read(path).as_chunks().0.iter().take(4).any(is_ours)
 }
 
+/// The release reads its mark, and the header of every file of the log.
+fn is_refused(disk: &SimFs) -> bool {
+    let mark = Path::new("/state/mark");
+    if disk.files().contains(&mark.into()) {
+        return is_of_this_format(disk, mark);
+    }
+    disk.files().iter().any(|path| is_log(path) && is_of_this_format(disk, path))
+}
+
 /// It would take a record that it does not know for damage, and drop it.
 #[test]
 fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing_new_in_it() {
@@ -283,7 +299,7 @@ fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing
                 let mut new = disk.files();
                 new.retain(|it| !before.files().contains(it) || before.read(it) != disk.read(it));
                 new.retain(|it| it.extension() != Some("draft".as_ref()));
-                let is_refused = is_of_this_format(&disk, Path::new("/state/mark"));
+                let is_refused = is_refused(&disk);
                 assert!(is_refused || new.is_empty(), "{name}, change {at}: {new:?}");
             }
         }
@@ -294,16 +310,17 @@ fn whenever_the_power_fails_the_release_either_refuses_a_folder_or_finds_nothing
 }
 
 #[test]
-fn each_opens_on_a_full_disk_and_goes_on_once_there_is_room() {
+fn each_loses_nothing_on_a_full_disk_and_goes_on_once_there_is_room() {
     for_each_of(&[&WITH_ROOT[..], &["joining", "unchecked"]].concat(), |released, name| {
         let peer = released.peer();
-        for free_bytes in (0..1_500).step_by(100) {
+        for free_bytes in (0..1_500).step_by(100).chain((2_000..60_000).step_by(4_000)) {
             let disk = released.disk(name);
             disk.set_capacity(Some(disk.used_bytes() + free_bytes));
             in_case(format_args!("{name}, {free_bytes} bytes free"), || {
-                drop(open(name, &disk));
+                let opened = try_open(name, &disk).map(drop);
                 let disk = without_unsynced(&disk);
-                assert!(is_of_this_format(&disk, Path::new("/state/mark")));
+                assert!(opened == Err(Error::Full) || (opened.is_ok() && is_refused(&disk)), "{opened:?}");
+                disk.set_capacity(None);
                 released.assert_goes_on(name, &disk, &peer);
             });
         }
@@ -352,21 +369,7 @@ fn erase_inventories(disk: &SimFs) {
     }
 }
 
-#[test]
-fn one_that_has_lost_its_snapshot_and_a_bit_of_each_inventory_keeps_its_root() {
-    let released = Released::unpack(10);
-    for name in WITH_ROOT.into_iter().filter(|name| released.has(name)) {
-        let disk = released.disk(name);
-        for (path, at) in inventories(&disk) {
-            disk.flip_bit(&path, at.end - 1);
-        }
-        let store = rebuilt(&disk, &options());
-        assert_eq!(store.audit(|_| {}).unwrap().header, released.header(4), "{name}");
-    }
-}
-
-/// In `aged` the search finds the one deleted page of accounts, and not the 15 among a tree's 235. The release
-/// loses that root too.
+/// In `aged`, pages that were deleted come back. The release loses that root too.
 #[test]
 #[should_panic(expected = "pages that were deleted have come back")]
 fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root() {
@@ -376,11 +379,11 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
         let disk = released.disk(name);
         erase_inventories(&disk);
         let store = rebuilt(&disk, &options());
-        assert_eq!(store.root(), released.header(4).root, "the accounts of {name}");
+        world::assert_consistent(&store);
         if store.head() == Some(released.header(4)) {
             store.audit(|_| {}).unwrap();
         } else {
-            assert_eq!((name, store.debts().len()), ("aged", 1), "it has become worse");
+            assert_eq!(name, "aged", "it has become worse");
             lost.push(name);
         }
     }
@@ -388,7 +391,7 @@ fn known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root
 }
 
 #[test]
-fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_needs() {
+fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_that_it_has_lost_records() {
     let released = Released::unpack(10);
     let (disk, sound) = (released.disk("aged"), open("aged", &released.disk("aged")));
     erase_inventories(&disk);
@@ -398,8 +401,7 @@ fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_need
     while store.maintain().unwrap() {}
 
     let giant = keccak256(Address::with_last_byte(1));
-    assert!(report.contains(&format!("the slots of {giant} had been deleted")), "{report}");
-    assert!(report.contains("needs a peer or a backup"), "{report}");
+    assert!(report.contains("the snapshot of its index") && store.has_lost_records(), "{report}");
     assert_eq!((store.base(), store.reader().held()), (Some(released.header(4)), Vec::new()));
     let (ours, right) = (store.reader().working(), sound.reader().working());
     for key in (0..700u64).map(|slot| keccak256(B256::from(U256::from(slot)))) {
@@ -413,20 +415,10 @@ fn one_whose_deleted_pages_cannot_be_told_keeps_every_leaf_and_says_what_it_need
 }
 
 #[test]
-fn the_first_maintenance_makes_up_for_the_deletions_that_the_release_has_compacted_away() {
+fn once_it_has_been_opened_one_needs_neither_its_snapshot_nor_its_inventories() {
     let disk = Released::unpack(10).disk("aged");
-    // A backup keeps the file with the deleted pages from being compacted.
-    disk.link(Path::new("/state/00000001.log"), Path::new("/backup")).unwrap();
-    let mut store = open("aged", &disk);
-    let (_, moments) = disk.record(|| while store.maintain().unwrap() {});
-    let deletions = crate::deletions::copies(&disk);
+    let store = open("aged", &disk);
+    assert!(!disk.files().iter().any(|path| path.ends_with("index") || path.ends_with("mark")));
     erase_inventories(&disk);
-    for (path, record) in deletions {
-        disk.flip_bit(&path, record.at.end - 1);
-    }
-    assert!(disk.files().contains(&"/state/00000001.log".into()), "the deleted pages are gone");
-    for (at, moment) in moments.iter().chain([&disk]).enumerate() {
-        let rebuilt = rebuilt(&crashed(moment, at % CRASHES.len(), at), &options());
-        assert_eq!(describe(&rebuilt), describe(&store), "change {at}");
-    }
+    assert_eq!(describe(&crate::index_log::without_copy(&disk, "a", &options())), describe(&store));
 }

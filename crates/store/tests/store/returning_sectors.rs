@@ -300,10 +300,10 @@ fn a_full_disk_does_not_cost_the_way_back_if_the_block_log_was_away_too() {
 }
 
 #[test]
-fn the_root_comes_back_after_every_commit_with_a_header_was_away() {
+fn the_root_comes_back_after_the_end_of_the_log_was_away() {
     let validator = Validator::new(World::sized(0, 100, 400), options());
     let disk = validator.without_its_end();
-    assert_eq!(recover(&disk, &validator.options, None).base(), None);
+    assert_has_cut_nothing_off(&recover(&disk, &validator.options, None), &validator.head);
     end_outage(&disk);
     let store = recover(&disk, &validator.options, None);
     store.ensure_recovered().unwrap();
@@ -385,7 +385,7 @@ fn a_set_back_store_keeps_its_floor_when_the_block_log_fails_at_a_later_start() 
     live_through(&disk, &validator.options);
     disk.block_log_files().iter().for_each(|it| disk.make_unreadable(it, 0..0));
     live_through(&disk, &validator.options);
-    assert_eq!(recover(&disk, &validator.options, None).lost_base(), Some(validator.head.clone()));
+    assert_eq!(recover(&disk, &validator.options, None).base(), Some(validator.head.clone()));
     end_outage(&disk);
     validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
 }
@@ -443,7 +443,6 @@ fn any_one_sector_that_returns_from_a_long_run_is_noticed() {
     }
 }
 
-/// Rolling a heal back shortens the file in which the heal began.
 #[test]
 fn sectors_that_are_away_while_a_heal_is_rolled_back_are_not_written_over() {
     let (mut validator, last) = restored();

@@ -125,16 +125,24 @@ fn on_a_disk_of_the_advised_size_such_a_block_fits_beside_the_base() {
     store.audit(|_| {}).unwrap();
 }
 
-/// The size of the largest write in the log.
+/// The most that the log of pages has grown by from one manifest to the next, as far as the index log has those.
 fn largest_write_bytes(disk: &SimFs) -> usize {
-    let mut largest = 0;
-    for path in disk.files().into_iter().filter(|path| is_log(path)) {
-        let records = StoreFile::read(disk, &path).records;
-        for write in records.split_inclusive(|it| it.holds() == Holds::Commit) {
-            largest = largest.max(write.iter().map(|record| record.at.len()).sum());
+    #[derive(alloy_rlp::RlpDecodable)]
+    struct End {
+        file: u32,
+        offset: usize,
+    }
+    let mut ends = Vec::new();
+    for [path, _] in disk.index_log_files() {
+        for record in StoreFile::read(disk, &path).records.iter().filter(|it| it.holds() == Holds::Commit) {
+            // A manifest begins with its first file, and the end of its pages.
+            let fields = &mut alloy_rlp::Header::decode_bytes(&mut &record.payload[1..], true).unwrap();
+            <u32 as alloy_rlp::Decodable>::decode(fields).unwrap();
+            ends.push(<End as alloy_rlp::Decodable>::decode(fields).unwrap());
         }
     }
-    largest
+    let grown = |pair: &[End]| pair[1].offset - if pair[0].file == pair[1].file { pair[0].offset } else { 48 };
+    ends.windows(2).map(grown).max().unwrap()
 }
 
 /// What proves the leaf at `key` in `source`, or that it has none.

@@ -82,12 +82,10 @@ fn a_repair_that_has_dropped_one_of_the_two_pages_of_a_tree_can_be_interrupted()
 }
 
 #[test]
-fn a_bad_header_in_the_part_of_the_log_that_is_replayed_is_reported() {
-    let (disk, path) = (SimFs::default(), Path::new("/state/00000001.log"));
+fn a_bad_header_in_both_copies_of_the_index_log_is_reported() {
+    let disk = SimFs::default();
     drop(disk.open_store(options()).unwrap());
-    let mut bytes = disk.read(path);
-    bytes[33] ^= 1;
-    disk.replace(path, Some(bytes));
+    disk.index_log_files()[0].iter().for_each(|path| disk.flip_bit(path, 33));
     assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
 }
 
@@ -174,7 +172,6 @@ fn what_a_heal_wrote_before_a_restart_counts_toward_giving_up_the_held_root() {
 fn the_loss_of_the_last_file_with_a_write_is_reported_though_an_empty_one_follows_it() {
     let disk = SimFs::default();
     World::sized(0, 60, 200).import(&disk, options()).close().unwrap();
-    assert!(disk.files().contains(&"/state/index".into()));
     let mut store = disk.open_store(options()).unwrap();
     store.write(&Proven::from_codes(vec![vec![1; 3_000].into()])).unwrap();
     store.close().unwrap();

@@ -94,6 +94,36 @@ impl SimFs {
         self.files().into_iter().filter(|path| Self::is_block_log(path)).collect()
     }
 
+    /// Whether `path` is a copy of a file of a store's index log.
+    pub fn is_index_log(path: &Path) -> bool {
+        Self::other_copy(path).is_some() && !Self::is_mark(path)
+    }
+
+    /// Whether it is one of the two files of a store's mark.
+    pub fn is_mark(path: &Path) -> bool {
+        path.ends_with("mark.a") || path.ends_with("mark.b")
+    }
+
+    /// If it is either, the other copy of it.
+    pub fn other_copy(path: &Path) -> Option<PathBuf> {
+        let stem = path.file_stem()?.to_str()?;
+        let is_index = stem.strip_prefix("index.").is_some_and(|it| it.parse::<u32>().is_ok());
+        let other = match path.extension()?.to_str()? {
+            "a" => "b",
+            "b" => "a",
+            _ => return None,
+        };
+        (is_index || stem == "mark").then(|| path.with_extension(other))
+    }
+
+    /// Both copies of each file of the index log in [`Self::STORE`], oldest first.
+    pub fn index_log_files(&self) -> Vec<[PathBuf; 2]> {
+        let ours = self.files().into_iter().filter(|it| it.starts_with(Self::STORE) && Self::is_index_log(it));
+        let mut files = Vec::from_iter(ours.map(|path| ["a", "b"].map(|side| path.with_extension(side))));
+        files.dedup();
+        files
+    }
+
     /// Repairs the store in [`Self::STORE`].
     pub fn repair_store(&self, options: Options) -> Result<Repair> {
         Store::repair_on(Arc::new(self.clone()), Self::STORE, options, || true)

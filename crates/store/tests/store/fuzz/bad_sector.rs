@@ -21,7 +21,7 @@ impl Life {
         let sector_bytes = options.parity_sector_bytes();
         let mut sectors = sectors_in(&self.disk, SimFs::STORE, sector_bytes);
         sectors.retain(|(path, _)| {
-            is_log(path) || path.to_string_lossy().ends_with("index") || path.ends_with("mark")
+            is_log(path) || SimFs::other_copy(path).is_some()
         });
         let last = sectors.iter().rfind(|(path, _)| is_log(path));
         for (path, at) in sectors.choose(&mut rng).into_iter().chain(last) {

@@ -13,7 +13,6 @@ use super::features::{Harm, pick};
 use super::life::Life;
 use crate::crashes::is_log;
 
-const SNAPSHOT: &str = "/state/index";
 const HEADER_BYTES: usize = 48;
 const SECTOR_BYTES: usize = 512;
 
@@ -116,16 +115,19 @@ impl Life {
                 return disk.make_unreadable(path, sector);
             }
             Harm::LoseFile => return disk.replace(path, None),
-            Harm::LoseSnapshot => return disk.replace(Path::new(SNAPSHOT), None),
+            Harm::LoseCopy => return crate::index_log::lose_copy(disk, ["a", "b"][at % 2]),
             Harm::LoseTailAndMark => {
                 let last_files = files.iter().rev().filter(|path| is_log(path)).take(1 + at % 3);
                 last_files.for_each(|path| disk.replace(path, None));
-                return disk.replace(Path::new("/state/mark"), None);
+                let index = disk.index_log_files().into_iter().rev().take(at % 4).flatten();
+                index.for_each(|path| disk.replace(&path, None));
+                return crate::marks::MARKS.iter().for_each(|it| disk.replace(Path::new(it), None));
             }
-            Harm::SnapshotOfBackup => {
-                let older = self.backup.as_ref().map(|dir| Path::new(dir).join("index"));
-                if let Some(older) = older.filter(|older| disk.files().contains(older)) {
-                    disk.replace(Path::new(SNAPSHOT), Some(disk.read(&older)));
+            Harm::IndexOfBackup => {
+                let is_older = |it: &PathBuf| self.backup.as_ref().is_some_and(|dir| it.starts_with(dir)) && SimFs::is_index_log(it);
+                if let Some(older) = disk.files().into_iter().rfind(is_older) {
+                    let ours = Path::new(SimFs::STORE).join(older.file_name().unwrap());
+                    disk.replace(&ours, Some(disk.read(&older)));
                 }
                 return;
             }

@@ -69,9 +69,9 @@ pub(super) enum Harm {
     BadSector,
     Truncate,
     LoseFile,
-    LoseSnapshot,
+    LoseCopy,
     LoseTailAndMark,
-    SnapshotOfBackup,
+    IndexOfBackup,
 }
 
 #[derive(Clone, Debug)]
@@ -134,9 +134,9 @@ impl Features {
             BadSector,
             Truncate,
             LoseFile,
-            LoseSnapshot,
+            LoseCopy,
             LoseTailAndMark,
-            SnapshotOfBackup,
+            IndexOfBackup,
         ];
         let mut features = Self {
             options: options(rng),

@@ -13,7 +13,7 @@ use super::chain::Chain;
 use super::checks::{check_a_held_root, read_along};
 use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
-use crate::snapshots;
+use crate::index_log::without_copy;
 use crate::world::{self};
 
 pub(super) struct Life {
@@ -82,12 +82,12 @@ pub(super) fn live(seed: u64, features: Features) {
     life.features.skip_scrub = Default::default();
     let mut store = life.open(found_damage);
     Session::new(&mut life, &mut store).finish().unwrap();
-    // With only one root held, compaction can take every record that deleted anything.
+    // With only one root held, compaction can take every record that is dead.
     drop(store);
     let options = Options { retained_roots: 1, ..life.features.options.clone() };
     let mut store = life.disk.open_store(options).unwrap();
     store.reclaim().unwrap();
-    life.assert_log_is_enough(&store);
+    life.assert_one_copy_is_enough(&store);
 }
 
 impl Life {
@@ -153,7 +153,7 @@ impl Life {
             self.is_harmed && !(is_repaired || (scrubs && self.has_no_damage_under_heal(&store)));
         if !self.is_harmed || scrubs {
             world::assert_consistent(&store);
-            self.assert_log_is_enough(&store);
+            self.assert_one_copy_is_enough(&store);
         }
         store
     }
@@ -187,16 +187,16 @@ impl Life {
         }
     }
 
-    /// The loss of the snapshot would cost a complete store nothing.
-    fn assert_log_is_enough(&self, store: &Store) {
+    /// The loss of one copy of the index log would cost a complete store nothing.
+    fn assert_one_copy_is_enough(&self, store: &Store) {
         let (copy, options) = (self.disk.copy(), &self.features.options);
-        // The deletions may have rotted, which no opening reads.
+        // The second copy may have rotted, which no opening reads.
         let is_sound = || {
             let reader = copy.open_store(options.clone()).unwrap().reader();
             reader.rehearse_opening(|| true).unwrap().is_empty()
         };
         if store.head().is_some() && !self.has_bad_sector() && is_sound() {
-            let rebuilt = snapshots::rebuilt(&self.disk, options);
+            let rebuilt = without_copy(&self.disk, ["a", "b"][self.steps_left % 2], options);
             assert_eq!(rebuilt.head(), store.head());
             rebuilt.audit(|_| {}).unwrap();
         }
