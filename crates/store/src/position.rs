@@ -99,7 +99,12 @@ pub(crate) enum Step {
 }
 
 impl Position {
-    pub(crate) fn new(base: Option<TrustedHeader>, progress: Progress, has_lost_records: bool, stand: Stand) -> Self {
+    pub(crate) fn new(
+        base: Option<TrustedHeader>,
+        progress: Progress,
+        has_lost_records: bool,
+        stand: Stand,
+    ) -> Self {
         Self { base, progress, has_lost_records, stand }
     }
 
@@ -117,17 +122,28 @@ impl Position {
             (stand, Step::Compare { .. }) => stand,
 
             (Complete, Step::RollBack) => Keeps(Kept::Base, Phase::Returning),
-            (Keeps(kept @ (Kept::Base | Kept::BeforeUnchecked), _), Step::RollBack) => Keeps(kept, Phase::Returning),
+            (Keeps(kept @ (Kept::Base | Kept::BeforeUnchecked), _), Step::RollBack) => {
+                Keeps(kept, Phase::Returning)
+            }
             (Keeps(kept, Phase::Provisional), Step::Pin) => Keeps(kept, Phase::Pinned),
             (Partial, Step::BeginTentative) => Keeps(Kept::BeforeUnchecked, Phase::Provisional),
 
-            (Complete, Step::Write { keeps_base: true, .. }) => Keeps(Kept::Base, Phase::Provisional),
+            (Complete, Step::Write { keeps_base: true, .. }) => {
+                Keeps(Kept::Base, Phase::Provisional)
+            }
             (stand @ Keeps(Kept::Base, _), Step::Write { keeps_base: true, .. })
-            | (stand @ Keeps(Kept::BeforeUnchecked | Kept::Damaged, _), Step::Write { .. }) => stand,
-            (Complete | Keeps(Kept::Damaged, _), Step::Damage { .. }) => Keeps(Kept::Damaged, Phase::Pinned),
+            | (stand @ Keeps(Kept::BeforeUnchecked | Kept::Damaged, _), Step::Write { .. }) => {
+                stand
+            }
+            (Complete | Keeps(Kept::Damaged, _), Step::Damage { .. }) => {
+                Keeps(Kept::Damaged, Phase::Pinned)
+            }
             (Partial, Step::Damage { .. }) => Partial,
             (stand, Step::Write { keeps_base: false, .. } | Step::GiveUp)
-                if !matches!(stand, Keeps(_, Phase::Returning)) => Partial,
+                if !matches!(stand, Keeps(_, Phase::Returning)) =>
+            {
+                Partial
+            }
             _ => panic!("{step:?} is no way on from {self:?}"),
         };
         match step {

@@ -195,7 +195,11 @@ impl Access {
             }
             if !self.is_checked() {
                 let is_suspect = self.state.read().files == Files::Suspect;
-                let is_done = if is_suspect { reader.check_files(go_on)? } else { reader.check_newest_files(go_on)? };
+                let is_done = if is_suspect {
+                    reader.check_files(go_on)?
+                } else {
+                    reader.check_newest_files(go_on)?
+                };
                 if !is_done {
                     return Ok(None);
                 }

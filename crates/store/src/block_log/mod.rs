@@ -35,7 +35,9 @@ use self::files::{Files, read_block};
 pub use self::notes::{ChainNotes, Highest, Skip, SourceNotes, Tagged};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
-use crate::files::{read_either_way, Folder, Header, Log, LogPosition, Name, Records, record_bytes};
+use crate::files::{
+    Folder, Header, Log, LogPosition, Name, Records, read_either_way, record_bytes,
+};
 use crate::{Error, Options, Result};
 
 /// A store's block log. Any thread may use it.

@@ -37,7 +37,11 @@ impl Log {
     fn clone_pages(&self, clone: &Folder, end: LogPosition) -> Result<()> {
         for (number, file) in self.files().range(..=end.file) {
             let name = Name::Log(*number);
-            let len = if *number == end.file { file.size()?.min(end.offset.into()) } else { file.size()? };
+            let len = if *number == end.file {
+                file.size()?.min(end.offset.into())
+            } else {
+                file.size()?
+            };
             let source = RecordFile { name, file, salt: self.salt(), len };
             if *number == end.file || !self.folder().link(name, clone, name) {
                 self.folder().copy(source, clone, name)?;
@@ -56,7 +60,8 @@ impl Log {
     fn clone_index(&self, clone: &Folder, last: LogPosition) -> Result<()> {
         let folder = self.folder();
         if let Origin::Released(Some(file)) = self.origin() {
-            let source = RecordFile { name: Name::Snapshot, file, salt: self.salt(), len: file.size()? };
+            let source =
+                RecordFile { name: Name::Snapshot, file, salt: self.salt(), len: file.size()? };
             return folder.copy(source, clone, Name::Snapshot);
         }
         for (&file, &offset) in self.index_files().range(..=last.file) {
@@ -64,7 +69,8 @@ impl Log {
             let mut names = Side::BOTH.map(|side| Name::Index(file, side)).to_vec();
             names.retain(|name| file == last.file || !folder.link(*name, clone, *name));
             if !names.is_empty() {
-                let read = folder.read_until_sure(|| IndexFile::read(folder, self.salt(), end, Side::A))?;
+                let read = folder
+                    .read_until_sure(|| IndexFile::read(folder, self.salt(), end, Side::A))?;
                 names.into_iter().try_for_each(|name| read.write(clone, name))?;
             }
         }

@@ -161,7 +161,8 @@ impl Log {
         for LogPosition { file, offset } in ends {
             let mut bytes = 0;
             for side in Side::BOTH {
-                bytes += self.folder().open(Name::Index(file, side))?.map_or(Ok(0), |it| it.size())?;
+                bytes +=
+                    self.folder().open(Name::Index(file, side))?.map_or(Ok(0), |it| it.size())?;
             }
             let end = index.ends.entry(file).or_default();
             *end = offset.max(*end);
@@ -179,7 +180,9 @@ impl Log {
     /// The size of both copies of those that are `wanted`.
     pub(crate) fn index_bytes(&self, wanted: impl Fn(u32) -> bool) -> u64 {
         let IndexFiles { ends, spare_bytes, .. } = &*self.index.lock();
-        let bytes = |(number, end): (&u32, &u32)| 2 * u64::from(*end) + spare_bytes.get(number).unwrap_or(&0);
+        let bytes = |(number, end): (&u32, &u32)| {
+            2 * u64::from(*end) + spare_bytes.get(number).unwrap_or(&0)
+        };
         ends.iter().filter(|(number, _)| wanted(**number)).map(bytes).sum()
     }
 

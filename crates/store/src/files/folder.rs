@@ -91,7 +91,14 @@ impl Name {
     fn has_data(&self) -> bool {
         let is_of_format_10 = matches!(self, Self::Blocks | Self::Submitted | Self::Applied(_));
         is_of_format_10
-            || matches!(self, Self::Log(_) | Self::Index(..) | Self::Undo(_) | Self::Snapshot | Self::BaseSnapshot)
+            || matches!(
+                self,
+                Self::Log(_)
+                    | Self::Index(..)
+                    | Self::Undo(_)
+                    | Self::Snapshot
+                    | Self::BaseSnapshot
+            )
     }
 
     /// Whether it has [parity](super::parity). Any other file is kept twice, or a bad sector in it costs no root.

@@ -84,8 +84,13 @@ impl Moment {
             }
         }
         if moment.marks.iter().all(|(_, copies)| copies.len() <= 2) {
-            let index = folder.index_numbers()?.pop().map(|it| Side::BOTH.map(|side| Name::Index(it, side)));
-            for name in index.into_iter().flatten().chain(folder.log_numbers()?.pop().map(Name::Log)) {
+            let index = folder
+                .index_numbers()?
+                .pop()
+                .map(|it| Side::BOTH.map(|side| Name::Index(it, side)));
+            for name in
+                index.into_iter().flatten().chain(folder.log_numbers()?.pop().map(Name::Log))
+            {
                 moment.last_files.push((name, folder.open(name)?.map_or(Ok(0), |it| it.size())?));
             }
         }
@@ -98,12 +103,17 @@ fn capture_state(folder: &Folder, mut earlier: Files) -> Result<Files> {
     let mut files = Files::new();
     let mut names = folder.names()?;
     names.retain(|name| {
-        matches!(name, Name::Log(_) | Name::Index(..) | Name::Snapshot | Name::BaseSnapshot | Name::BaseMark)
+        matches!(
+            name,
+            Name::Log(_) | Name::Index(..) | Name::Snapshot | Name::BaseSnapshot | Name::BaseMark
+        )
     });
     for name in names {
         let file = match earlier.remove(&folder.path(name)) {
             // The name of a file whose writes were rolled back is used again.
-            Some(file) if matches!(name, Name::Log(_) | Name::Index(..)) && file.links()? > 0 => Some(file),
+            Some(file) if matches!(name, Name::Log(_) | Name::Index(..)) && file.links()? > 0 => {
+                Some(file)
+            }
             _ => folder.open(name)?,
         };
         files.extend(file.map(|file| (folder.path(name), file)));

@@ -98,7 +98,14 @@ impl Log {
         ends: Ends,
         marked: LogPosition,
     ) -> Self {
-        let tail = Tail { head: None, index_head: None, written: ends, durable: ends, marked, failure: None };
+        let tail = Tail {
+            head: None,
+            index_head: None,
+            written: ends,
+            durable: ends,
+            marked,
+            failure: None,
+        };
         Self {
             folder,
             salt,
@@ -383,7 +390,14 @@ impl Log {
         let files = files.into_iter().map(|(number, file)| (number, Arc::new(file) as _));
         let start = LogPosition::default();
         let identity = self.header(start);
-        Self::new(self.folder.clone(), Box::new(()), files.collect(), identity, Ends::default(), start)
+        Self::new(
+            self.folder.clone(),
+            Box::new(()),
+            files.collect(),
+            identity,
+            Ends::default(),
+            start,
+        )
     }
 }
 

@@ -63,7 +63,8 @@ impl Folder {
 
     fn find_probe(&self) -> Result<Option<Probe>> {
         let logs = self.log_numbers()?.into_iter().map(Name::Log);
-        for name in logs.chain(self.index_numbers()?.into_iter().map(|it| Name::Index(it, Side::A))) {
+        for name in logs.chain(self.index_numbers()?.into_iter().map(|it| Name::Index(it, Side::A)))
+        {
             let Some(file) = self.open(name)? else { continue };
             let size = file.size()?;
             if size <= SECTOR_BYTES as u64 {

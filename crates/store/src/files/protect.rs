@@ -156,7 +156,12 @@ impl Log {
                 return Ok(());
             }
             let len = file.size()?.min(end.offset.into());
-            folder.protect(RecordFile { name: Name::Log(end.file), file: &file, salt: self.salt(), len })
+            folder.protect(RecordFile {
+                name: Name::Log(end.file),
+                file: &file,
+                salt: self.salt(),
+                len,
+            })
         })
     }
 

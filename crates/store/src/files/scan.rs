@@ -56,16 +56,7 @@ impl<'a> Scanner<'a> {
         let origin = LogPosition { offset: 0, ..start };
         let at = start.offset.into();
         let end = end.into();
-        Self {
-            folder,
-            file,
-            salt,
-            origin,
-            at,
-            end,
-            window: Vec::new(),
-            window_start: at,
-        }
+        Self { folder, file, salt, origin, at, end, window: Vec::new(), window_start: at }
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {

@@ -46,25 +46,38 @@ impl Survey {
             make_durable(folder)?;
         }
         let mut all = folder.read_until_sure(|| read_headers(folder))?;
-        let new = || Header { format: FORMAT, salt: folder.random(), network, position: LogPosition::default() };
+        let new = || Header {
+            format: FORMAT,
+            salt: folder.random(),
+            network,
+            position: LogPosition::default(),
+        };
         let identity = most_common(&all).unwrap_or_else(new);
         if network != 0 && identity.network != network {
             return Err(Error::OtherNetwork { found: identity.network, expected: network });
         }
         all.retain(|(_, header)| header.salt == identity.salt);
-        let of_log = |(name, header)| if let Name::Log(number) = name { Some((number, header)) } else { None };
+        let of_log = |(name, header)| {
+            if let Name::Log(number) = name { Some((number, header)) } else { None }
+        };
         let headers = all.into_iter().filter_map(of_log).collect();
         Ok(Self { folder: folder.clone(), lock, identity, files, headers })
     }
 
     /// Where the last file of pages ends.
     pub(crate) fn last_end(&self) -> Result<LogPosition> {
-        let Some((&file, last)) = self.files.last_key_value() else { return Ok(LogPosition::default()) };
+        let Some((&file, last)) = self.files.last_key_value() else {
+            return Ok(LogPosition::default());
+        };
         Ok(LogPosition { file, offset: u32::try_from(last.size()?).unwrap_or(u32::MAX) })
     }
 
     /// How many bytes of records the two logs have after these ends.
-    pub(crate) fn bytes_after(&self, pages_end: LogPosition, index_end: LogPosition) -> Result<u64> {
+    pub(crate) fn bytes_after(
+        &self,
+        pages_end: LogPosition,
+        index_end: LogPosition,
+    ) -> Result<u64> {
         let mut bytes = 0;
         for name in self.folder.names()? {
             let (number, end) = match name {
@@ -72,7 +85,9 @@ impl Survey {
                 Name::Index(number, _) => (number, index_end),
                 _ => continue,
             };
-            if number >= end.file && let Some(file) = self.folder.open(name)? {
+            if number >= end.file
+                && let Some(file) = self.folder.open(name)?
+            {
                 let start = if number == end.file { end.offset } else { HEADER_BYTES };
                 bytes += file.size()?.saturating_sub(start.into());
             }
@@ -82,7 +97,8 @@ impl Survey {
 
     /// The log, which goes on from `ends`. Its mark is at `marked`, which is later than those after a rollback.
     pub(crate) fn log(&self, ends: Ends, marked: LogPosition) -> Log {
-        let files = self.files.range(..=ends.pages.file).map(|(number, file)| (*number, file.clone()));
+        let files =
+            self.files.range(..=ends.pages.file).map(|(number, file)| (*number, file.clone()));
         let lock = Box::new(self.lock.clone());
         Log::new(self.folder.clone(), lock, files.collect(), self.identity, ends, marked)
     }

@@ -82,7 +82,12 @@ pub(crate) fn thin_branches(index: &Index) -> Vec<(Tree, Path, usize)> {
     thin
 }
 
-fn count_pages(index: &Index, (tree, path): (Tree, Path), cell: Cell, thin: &mut Vec<(Tree, Path, usize)>) -> usize {
+fn count_pages(
+    index: &Index,
+    (tree, path): (Tree, Path),
+    cell: Cell,
+    thin: &mut Vec<(Tree, Path, usize)>,
+) -> usize {
     let Cell::Branch { id, .. } = cell else { return usize::from(cell != Cell::Empty) };
     let thin_before = thin.len();
     let mut pages = 0;

@@ -90,7 +90,10 @@ impl Entry {
             DEBT => {
                 let account = take_hash(body)?;
                 let debt = Some(take_bytes(body)?).filter(|debt| !debt.is_empty());
-                Self::Debt(account, debt.map(alloy_rlp::decode_exact).transpose().or(Err(Malformed))?)
+                Self::Debt(
+                    account,
+                    debt.map(alloy_rlp::decode_exact).transpose().or(Err(Malformed))?,
+                )
             }
             MISSING => Self::Missing(take_location(body)?.ok_or(Malformed)?),
             _ => return Err(Malformed),
@@ -182,7 +185,8 @@ impl Entries {
     /// Adds `codes`, in the order of their records.
     pub(crate) fn push_codes(&mut self, mut codes: Vec<(Location, B256)>) {
         codes.sort_unstable();
-        let (small, mut hashed): (Vec<_>, Vec<_>) = codes.into_iter().partition(|it| is_small_code(it.0));
+        let (small, mut hashed): (Vec<_>, Vec<_>) =
+            codes.into_iter().partition(|it| is_small_code(it.0));
         let runs = small.chunk_by(|(a, _), (b, _)| {
             a.start.file == b.start.file && a.end() + NEAR_BYTES >= b.start.offset.into()
         });

@@ -76,7 +76,9 @@ impl IndexLog {
 
     /// The size at which a file is ended, in a log whose true entries weigh `live_weight`.
     pub(crate) fn file_bytes(options: &Options, live_weight: u64, meta: &impl Encodable) -> u64 {
-        (live_weight / FILES).max(options.file_bytes / 4).max(MANIFESTS_PER_FILE * meta.length() as u64)
+        (live_weight / FILES)
+            .max(options.file_bytes / 4)
+            .max(MANIFESTS_PER_FILE * meta.length() as u64)
     }
 
     pub(crate) fn weight(&self) -> u64 {
@@ -120,7 +122,12 @@ impl IndexLog {
 
     /// Leaves out its oldest files, of about `bytes`, and returns their entries that are still true. Those have to be
     /// committed next. Nothing, if the files cannot be read.
-    pub(crate) fn clean(&mut self, log: &Log, live: Live<'_>, bytes: u64) -> Result<Option<Entries>> {
+    pub(crate) fn clean(
+        &mut self,
+        log: &Log,
+        live: Live<'_>,
+        bytes: u64,
+    ) -> Result<Option<Entries>> {
         let ends = log.index_files();
         let mut oldest = Vec::new();
         let mut taken_bytes = 0;
@@ -160,13 +167,15 @@ impl IndexLog {
                 spill(&mut entries, file_bytes)?;
             }
         }
-        let mut codes = Vec::from_iter(live.index.codes().iter().map(|(hash, record)| (*record, *hash)));
+        let mut codes =
+            Vec::from_iter(live.index.codes().iter().map(|(hash, record)| (*record, *hash)));
         codes.sort_unstable();
         for codes in codes.chunks(LISTED_TOGETHER) {
             entries.push_codes(codes.to_vec());
             spill(&mut entries, file_bytes)?;
         }
-        let debts = live.debts.iter().map(|(account, debt)| Entry::Debt(*account, Some(debt.clone())));
+        let debts =
+            live.debts.iter().map(|(account, debt)| Entry::Debt(*account, Some(debt.clone())));
         for entry in debts.chain(live.missing.iter().copied().map(Entry::Missing)) {
             entries.push(&entry);
             spill(&mut entries, file_bytes)?;
@@ -185,9 +194,13 @@ fn true_entries(log: &Log, live: Live<'_>, ends: &[LogPosition]) -> Result<Optio
         let damage = read(log, LogPosition { offset: 0, ..*end }, *end, Side::A, |item, _, _| {
             let Item::Entry(entry) = item else { return Ok(()) };
             let is_true = match &entry {
-                Entry::Cell(tree, path, cell) => cell.stored().is_some() && live.index.cell(*tree, path) == *cell,
+                Entry::Cell(tree, path, cell) => {
+                    cell.stored().is_some() && live.index.cell(*tree, path) == *cell
+                }
                 Entry::Debt(account, debt) => {
-                    debt.is_some() && live.debts.get(account) == debt.as_ref() && debtors.insert(*account)
+                    debt.is_some()
+                        && live.debts.get(account) == debt.as_ref()
+                        && debtors.insert(*account)
                 }
                 Entry::Missing(record) => live.missing.contains(record),
                 Entry::Code(hash, record) => {

@@ -74,7 +74,9 @@ impl State {
 
     fn add(&mut self, log: &Log, item: Item) -> Result<()> {
         match item {
-            Item::Entry(Entry::Cell(tree, path, cell)) => _ = self.index.set(tree, &path, cell, Undo::Replace),
+            Item::Entry(Entry::Cell(tree, path, cell)) => {
+                _ = self.index.set(tree, &path, cell, Undo::Replace)
+            }
             Item::Entry(Entry::Code(hash, record)) => _ = self.index.set_code(hash, record),
             Item::Entry(Entry::SmallCodes(records)) => {
                 for (record, hash) in hash_small_codes(log, &records)? {
@@ -108,15 +110,20 @@ impl State {
 
     /// Says what is wrong if it lacks code that the manifest counts, or has other code.
     pub(crate) fn code_damage(&self) -> Option<String> {
-        (self.index.codes_digest() != self.manifest.codes_digest).then(|| match self.unread_codes.last() {
-            Some(record) => format!("the small code at {} cannot be read", record.start),
-            None => "its code is not what it recorded".into(),
+        (self.index.codes_digest() != self.manifest.codes_digest).then(|| {
+            match self.unread_codes.last() {
+                Some(record) => format!("the small code at {} cannot be read", record.start),
+                None => "its code is not what it recorded".into(),
+            }
         })
     }
 }
 
 /// The hash of the code in each of `records`, which ascend in one file. It is none if the record cannot be read.
-pub(crate) fn hash_small_codes(log: &Log, records: &[Location]) -> Result<Vec<(Location, Option<B256>)>> {
+pub(crate) fn hash_small_codes(
+    log: &Log,
+    records: &[Location],
+) -> Result<Vec<(Location, Option<B256>)>> {
     let mut hashes = Vec::new();
     if let Some(file) = records.first().and_then(|first| log.file(first.start.file)) {
         let size = file.size()?;
@@ -163,11 +170,17 @@ pub(crate) fn read(
                 _ if after <= start => Ok(()),
                 RecordKind::Entries => Entry::take_all(body, &mut visit_entry),
                 _ => take_manifest(kind, body).and_then(|manifest| {
-                    visit(Item::Manifest(Box::new(manifest), after), end.file, record_bytes(body.len()))
+                    visit(
+                        Item::Manifest(Box::new(manifest), after),
+                        end.file,
+                        record_bytes(body.len()),
+                    )
                 }),
             };
             match taken {
-                Err(Error::Damaged(why)) => damage.faults.push(format!("in index.{:08}, {why}", end.file)),
+                Err(Error::Damaged(why)) => {
+                    damage.faults.push(format!("in index.{:08}, {why}", end.file))
+                }
                 taken => taken?,
             }
         }
@@ -181,11 +194,20 @@ fn take_manifest(kind: RecordKind, body: &[u8]) -> Result<Manifest> {
 }
 
 /// Where each file ends, from the file `first` up to `end`.
-pub(crate) fn chain(folder: &Folder, salt: u64, first: u32, mut end: LogPosition) -> Result<Vec<LogPosition>> {
+pub(crate) fn chain(
+    folder: &Folder,
+    salt: u64,
+    first: u32,
+    mut end: LogPosition,
+) -> Result<Vec<LogPosition>> {
     let mut ends = Vec::new();
     while end.file >= first.max(1) {
         ends.push(end);
-        end = if end.file == first { LogPosition::default() } else { end_before(folder, salt, end.file)? };
+        end = if end.file == first {
+            LogPosition::default()
+        } else {
+            end_before(folder, salt, end.file)?
+        };
     }
     ends.reverse();
     Ok(ends)

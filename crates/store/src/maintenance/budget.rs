@@ -242,5 +242,6 @@ fn garbage_bytes(writer: &Writer) -> u64 {
         let parity_bytes = parity_bytes(file.bytes, sector_bytes);
         file.garbage_bytes() + file.garbage_bytes() * parity_bytes / file.bytes.max(1)
     };
-    writer.space().files().map(|(_, file)| with_parity(file)).sum::<u64>() + writer.index_garbage_bytes()
+    writer.space().files().map(|(_, file)| with_parity(file)).sum::<u64>()
+        + writer.index_garbage_bytes()
 }

@@ -78,9 +78,7 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
         }
     };
     let mut files = Vec::from_iter(space.files());
-    files.retain(|(number, file)| {
-        *number < tail && file.live_bytes > 0 && is_worth_it(file)
-    });
+    files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
     let mut most_bytes = space.compacted_together_bytes(options).max(step_bytes);

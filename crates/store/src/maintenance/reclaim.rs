@@ -29,7 +29,9 @@ impl Maintenance {
     pub(crate) fn pin(&mut self, writer: &mut Writer) -> Result<()> {
         // It was begun before them, on files that now stay.
         self.compaction = None;
-        writer.apply(Changes::default(), writer.meta().clone().after(Step::Pin), Durability::Now).map(drop)
+        writer
+            .apply(Changes::default(), writer.meta().clone().after(Step::Pin), Durability::Now)
+            .map(drop)
     }
 
     /// Compacts until that can wait until after a write of `bytes`, or comes as near as it can.
@@ -83,7 +85,9 @@ impl Maintenance {
         }
         let mut has_freed_head = false;
         while let Some(mode) = wanted(self, writer) {
-            if self.compact(writer, step_bytes(writer), mode)? || self.clean_index_log(writer, true)? {
+            if self.compact(writer, step_bytes(writer), mode)?
+                || self.clean_index_log(writer, true)?
+            {
                 continue;
             }
             if has_freed_head || !free_head(writer)? {
@@ -127,7 +131,8 @@ impl Maintenance {
         let bytes = step_bytes(writer);
         while go_on() {
             let free_bytes = limit_bytes.saturating_sub(own_bytes(writer));
-            let has_compacted = self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })?;
+            let has_compacted =
+                self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })?;
             if !self.clean_index_log(writer, true)? && !has_compacted {
                 break;
             }

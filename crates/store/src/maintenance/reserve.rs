@@ -22,11 +22,7 @@ impl Reserve {
 
     /// Holds room for cleaning the index log, and for moving the largest file that no clone shares. That
     /// second part is capped, since the store may be tiny or one huge write may have made the file.
-    pub(super) fn keep(
-        &mut self,
-        writer: &Writer,
-        room_bytes: u64,
-    ) -> Result<()> {
+    pub(super) fn keep(&mut self, writer: &Writer, room_bytes: u64) -> Result<()> {
         let space = writer.space();
         let options = writer.options();
         let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
@@ -41,12 +37,7 @@ impl Reserve {
 
     /// Holds what is wanted, if the disk has it.
     /// It holds more, so that it need not be made again for a small change, only if the size limit leaves it `room_bytes`.
-    fn resize(
-        &mut self,
-        writer: &Writer,
-        wanted: u64,
-        room_bytes: u64,
-    ) -> Result<()> {
+    fn resize(&mut self, writer: &Writer, wanted: u64, room_bytes: u64) -> Result<()> {
         let most = room_bytes.clamp(wanted, wanted + wanted / 2);
         if (wanted..=most).contains(&self.bytes) {
             return Ok(());

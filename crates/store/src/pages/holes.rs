@@ -31,7 +31,9 @@ impl<'a> Holes<'a> {
                 let others = if at == depth.into() { u16::from_le_bytes([low, high]) } else { 0 };
                 let children = others | 1 << page.nibble(at);
                 let branch = Path::new(page.first_key(), at);
-                paths.extend((0..16).filter(|nibble| children & 1 << nibble == 0).map(|it| branch.child(it)));
+                paths.extend(
+                    (0..16).filter(|nibble| children & 1 << nibble == 0).map(|it| branch.child(it)),
+                );
             }
         }
         paths

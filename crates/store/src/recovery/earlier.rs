@@ -45,15 +45,24 @@ impl Earlier {
             let place = (page.tree, page.path);
             earlier.is_readable(writer, page)?;
             let history = histories.remove(&place).unwrap_or_default();
-            let versions = versions(page.tree, &history).filter(|it| !it.iter().any(|it| it.stored == page.stored));
+            let versions = versions(page.tree, &history)
+                .filter(|it| !it.iter().any(|it| it.stored == page.stored));
             if !earlier.take_first(writer, place, versions)? {
                 // Cleaning has removed the entries before the lost one.
-                earlier.take_first(writer, place, base_alone(writer, page)?.into_iter().map(|it| vec![it]))?;
+                earlier.take_first(
+                    writer,
+                    place,
+                    base_alone(writer, page)?.into_iter().map(|it| vec![it]),
+                )?;
             }
         }
         let gone = std::mem::take(&mut earlier.gone_trees);
         for (place, history) in self::histories(writer, gone.into_iter())? {
-            earlier.take_first(writer, place, versions(place.0, &history).filter(|it| !it.is_empty()))?;
+            earlier.take_first(
+                writer,
+                place,
+                versions(place.0, &history).filter(|it| !it.is_empty()),
+            )?;
         }
         Ok(earlier)
     }
@@ -78,7 +87,11 @@ impl Earlier {
                     page = page.part(path);
                 }
                 self.bytes += Contents::of(&page)?.bytes;
-                for entry in page.entries().iter().filter(|it| tree == Tree::Accounts && it.inline_bytes() == 0) {
+                for entry in page
+                    .entries()
+                    .iter()
+                    .filter(|it| tree == Tree::Accounts && it.inline_bytes() == 0)
+                {
                     let storage = Tree::Storage(entry.key);
                     if Account::links(page.value(entry)).0 != EMPTY_ROOT
                         && writer.shared().index.read().root(storage) == Cell::Empty
@@ -113,13 +126,18 @@ impl Earlier {
 /// The page without its delta, if it has one and its base can be read.
 fn base_alone(writer: &Writer, page: &IndexedPage) -> Result<Option<IndexedPage>> {
     let stored = Stored::new(page.stored.base(), None);
-    let read = || Ok(Heading::take(&mut RawPage::read_unchecked(&writer.shared().log, &stored)?.base())?.node);
+    let read = || {
+        Ok(Heading::take(&mut RawPage::read_unchecked(&writer.shared().log, &stored)?.base())?.node)
+    };
     let node = if stored == page.stored { None } else { unless_damaged(read())? };
     Ok(node.map(|node| IndexedPage { node, stored, ..*page }))
 }
 
 /// The history of each of `places`, none of which lies under another.
-fn histories(writer: &Writer, places: impl Iterator<Item = Place>) -> Result<BTreeMap<Place, History>> {
+fn histories(
+    writer: &Writer,
+    places: impl Iterator<Item = Place>,
+) -> Result<BTreeMap<Place, History>> {
     let mut histories = BTreeMap::from_iter(places.map(|place| (place, History::new())));
     // A first download has written most pages once, and no saved block could bring an earlier version up to date.
     if histories.is_empty() || writer.meta().position.base().is_none() {
@@ -134,11 +152,15 @@ fn histories(writer: &Writer, places: impl Iterator<Item = Place>) -> Result<BTr
             Item::Entry(Entry::Cell(tree, path, cell)) => {
                 // A path sorts before all that is under it.
                 let above = histories.range_mut(..(tree, path)).next_back();
-                if let Some((_, history)) = above.filter(|((of, at), _)| *of == tree && at.leads_to(&path)) {
+                if let Some((_, history)) =
+                    above.filter(|((of, at), _)| *of == tree && at.leads_to(&path))
+                {
                     history.push((write, path, cell));
                 }
                 let under = histories.range_mut((tree, path)..);
-                for (_, history) in under.take_while(|((of, at), _)| *of == tree && path.leads_to(at)) {
+                for (_, history) in
+                    under.take_while(|((of, at), _)| *of == tree && path.leads_to(at))
+                {
                     history.push((write, path, cell));
                 }
             }
@@ -151,11 +173,13 @@ fn histories(writer: &Writer, places: impl Iterator<Item = Place>) -> Result<BTr
 
 /// The pages that `history` leaves after each of its writes, newest first.
 fn versions(tree: Tree, history: &History) -> impl Iterator<Item = Vec<IndexedPage>> {
-    let is_last_of_write = |end: &usize| history.get(*end).is_none_or(|next| next.0 != history[end - 1].0);
+    let is_last_of_write =
+        |end: &usize| history.get(*end).is_none_or(|next| next.0 != history[end - 1].0);
     (1..=history.len()).rev().filter(is_last_of_write).map(move |end| {
         let mut pages = BTreeMap::<Path, IndexedPage>::new();
         for &(_, path, cell) in &history[..end] {
-            let above = pages.range(..path).next_back().map(|it| *it.0).filter(|it| it.leads_to(&path));
+            let above =
+                pages.range(..path).next_back().map(|it| *it.0).filter(|it| it.leads_to(&path));
             let under = pages.range(path..).map(|it| *it.0).take_while(|it| path.leads_to(it));
             for replaced in Vec::from_iter(under.chain(above)) {
                 pages.remove(&replaced);

@@ -46,7 +46,11 @@ pub(crate) enum Extent<'a> {
 
 impl Loss {
     /// Finds what is to take the place of these `pages`. It writes nothing.
-    pub(super) fn new(writer: &Writer, pages: Vec<IndexedPage>, codes: Vec<(B256, Location)>) -> Result<Self> {
+    pub(super) fn new(
+        writer: &Writer,
+        pages: Vec<IndexedPage>,
+        codes: Vec<(B256, Location)>,
+    ) -> Result<Self> {
         let log = &writer.shared().log;
         let mut earlier = Earlier::find(writer, &pages)?;
         let mut missing = std::mem::take(&mut earlier.unreadable);
@@ -65,20 +69,24 @@ impl Loss {
     pub(super) fn records(&self) -> impl Iterator<Item = Location> {
         let back = BTreeSet::from_iter(self.earlier.pages.iter().map(|page| page.stored.base()));
         let of_pages = self.pages.iter().flat_map(|page| page.stored.records());
-        of_pages.filter(move |record| !back.contains(record)).chain(self.codes.iter().map(|it| it.1))
+        of_pages
+            .filter(move |record| !back.contains(record))
+            .chain(self.codes.iter().map(|it| it.1))
     }
 
     /// Durably makes it part of the store. If it has pages, no view of the store may be read meanwhile.
     pub(crate) fn apply(mut self, writer: &mut Writer, extent: &Extent<'_>) -> Result<()> {
         let before = writer.meta().clone();
         // No root is known until the branches have been hashed, so the store is not taken for complete meanwhile.
-        let meanwhile = Meta { root: B256::ZERO, ..before.clone() }.after(Step::Damage { has_lost_records: false });
+        let meanwhile = Meta { root: B256::ZERO, ..before.clone() }
+            .after(Step::Damage { has_lost_records: false });
         let changes = self.take_changes(writer)?;
         writer.apply(changes, meanwhile.clone(), Durability::WithNext)?;
         writer.apply(merge_thin_branches(writer)?, meanwhile.clone(), Durability::WithNext)?;
         rehash(&mut writer.shared().index.write())?;
 
-        let mut meta = Meta { root: writer.shared().index.read().root_hash(Tree::Accounts), ..meanwhile };
+        let mut meta =
+            Meta { root: writer.shared().index.read().root_hash(Tree::Accounts), ..meanwhile };
         let mut debts = match extent {
             Extent::All { go_on, .. } => list_all(writer, &mut meta, go_on)?,
             // Only the accounts themselves say which of them name a code.
@@ -92,10 +100,13 @@ impl Loss {
         if matches!(extent, Extent::All { is_index_damaged: true, .. }) {
             writer.rewrite_index_log()?;
         }
-        let debts = debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
+        let debts =
+            debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
         let changes = Changes { debts: debts.collect(), ..Changes::default() };
         writer.shared().index.write().hide(&meta.orphans);
-        writer.apply(changes, meta.after(Step::Damage { has_lost_records }), Durability::Now).map(drop)
+        writer
+            .apply(changes, meta.after(Step::Damage { has_lost_records }), Durability::Now)
+            .map(drop)
     }
 
     fn take_changes(&mut self, writer: &Writer) -> Result<Changes> {
@@ -120,15 +131,19 @@ impl Loss {
         for page in self.pages.iter().filter(|page| page.tree == Tree::Accounts) {
             let path = page.path;
             let listing = list_debts_under(writer, &index, path)?;
-            let paged = index.trees(Tree::Storage(*path.first_key())).filter_map(|it| it.0.account());
+            let paged =
+                index.trees(Tree::Storage(*path.first_key())).filter_map(|it| it.0.account());
             meta.orphans.retain(|account| !path.covers(account));
-            meta.orphans.extend(paged.take_while(|it| path.covers(it)).filter(|it| !listing.owners.contains(it)));
+            meta.orphans.extend(
+                paged.take_while(|it| path.covers(it)).filter(|it| !listing.owners.contains(it)),
+            );
             let debtors = writer.debts().iter().filter(|(account, _)| path.covers(account));
             debts.extend(debtors.map(|(account, _)| (*account, None)));
             debts.extend(listing.debts.into_iter().map(|(account, debt)| (account, Some(debt))));
         }
         meta.orphans.sort_unstable();
-        for account in BTreeSet::from_iter(self.pages.iter().filter_map(|page| page.tree.account())) {
+        for account in BTreeSet::from_iter(self.pages.iter().filter_map(|page| page.tree.account()))
+        {
             debts.insert(account, debt_of(writer, &index, account)?);
         }
         Ok(debts)
@@ -146,8 +161,11 @@ impl Loss {
             }
             // What the lost records held cannot be measured any more, and is about as large as they were.
             Extent::Near if has_changed => {
-                let bytes = |pages: &[IndexedPage]| pages.iter().map(|page| page.stored.bytes()).sum::<u64>();
-                let code_bytes: u64 = self.codes.iter().map(|(_, record)| code_bytes(*record)).sum();
+                let bytes = |pages: &[IndexedPage]| {
+                    pages.iter().map(|page| page.stored.bytes()).sum::<u64>()
+                };
+                let code_bytes: u64 =
+                    self.codes.iter().map(|(_, record)| code_bytes(*record)).sum();
                 let left_bytes = meta.stored_bytes + bytes(&self.earlier.pages);
                 meta.stored_bytes = left_bytes.saturating_sub(bytes(&self.pages) + code_bytes);
             }
@@ -180,7 +198,12 @@ fn merge_thin_branches(writer: &Writer) -> Result<Changes> {
         if pages == 0 {
             changes.clear(tree, path);
         } else {
-            let draft = Draft::merged((&shared.log, &index), (tree, path), index.cell(tree, &path), |_| true)?;
+            let draft = Draft::merged(
+                (&shared.log, &index),
+                (tree, path),
+                index.cell(tree, &path),
+                |_| true,
+            )?;
             write_drafts(&mut [draft], writer.options(), &mut changes)?;
         }
     }

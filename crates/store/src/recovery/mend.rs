@@ -52,7 +52,9 @@ pub(crate) fn find_loss(writer: &Writer, suspects: &BTreeSet<LogPosition>) -> Re
             match *live {
                 _ if unless_damaged(is_sound(shared, live))? == Some(true) => {}
                 _ if !live.locations().any(is_near) => {
-                    return Err(Error::Damaged("the damage is in more places than reads have met".into()));
+                    return Err(Error::Damaged(
+                        "the damage is in more places than reads have met".into(),
+                    ));
                 }
                 Live::Page(page) => pages.push(page),
                 Live::Code(hash, record) => codes.push((hash, record)),

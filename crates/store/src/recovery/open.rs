@@ -50,7 +50,8 @@ impl Newest {
             // A mark is written only once all before it is durable. So if it is torn, the last manifest is whole.
             let end = marks.has_last_sync().then(|| marks.newest());
             let mut unreadable = BTreeSet::new();
-            let (manifest, end) = last_manifest(folder, identity.salt, end, &mut unreadable)?.unwrap_or_default();
+            let (manifest, end) =
+                last_manifest(folder, identity.salt, end, &mut unreadable)?.unwrap_or_default();
             Ok(Self { checkpoint: manifest.checkpoint(end), manifest, unreadable, marks })
         })?;
         newest.manifest.meta.check_genesis(options)?;
@@ -60,17 +61,30 @@ impl Newest {
     /// Says what is wrong if a later manifest may have been committed.
     pub(super) fn damage(&self) -> Option<String> {
         let marked = self.marks.newest();
-        let file = self.unreadable.last().copied().or((self.checkpoint.end < marked).then_some(marked.file))?;
+        let file = self
+            .unreadable
+            .last()
+            .copied()
+            .or((self.checkpoint.end < marked).then_some(marked.file))?;
         Some(format!("neither copy of index.{file:08} is whole"))
     }
 
     /// The log, which goes on from `checkpoint` and has its pages up to `pages_end`.
-    pub(super) fn log(&self, survey: &Survey, checkpoint: Checkpoint, pages_end: LogPosition) -> Result<Log> {
+    pub(super) fn log(
+        &self,
+        survey: &Survey,
+        checkpoint: Checkpoint,
+        pages_end: LogPosition,
+    ) -> Result<Log> {
         let marked = self.checkpoint.end.max(self.marks.newest());
         let ends = Ends { pages: pages_end, index: checkpoint.end, manifest: checkpoint.end };
         let log = survey.log(ends, marked);
-        for Checkpoint { first_file, end, .. } in [Some(checkpoint), self.manifest.kept].into_iter().flatten() {
-            log.need_index_files(chain(&survey.folder, survey.identity.salt, first_file, end)?.into_iter())?;
+        for Checkpoint { first_file, end, .. } in
+            [Some(checkpoint), self.manifest.kept].into_iter().flatten()
+        {
+            log.need_index_files(
+                chain(&survey.folder, survey.identity.salt, first_file, end)?.into_iter(),
+            )?;
         }
         log.need_index_files([self.checkpoint.end].into_iter().filter(|end| end.file > 0))?;
         Ok(log)
@@ -118,7 +132,8 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
             }
         }
     }
-    let hides_heal = options.read_only && position.kept() == Some(Kept::Base) && !position.is_returning();
+    let hides_heal =
+        options.read_only && position.kept() == Some(Kept::Base) && !position.is_returning();
     let mut writer = Writer::new(options, log, state)?;
     writer.space().check()?;
     if goal.end == LogPosition::default() && !writer.options().read_only {
@@ -132,7 +147,13 @@ fn open_released(survey: &Survey, options: Options) -> Result<Opened> {
     let (log, state, hides_heal) = released::read(survey, &options)?;
     let writer = Writer::new(options, log, state)?;
     writer.space().check()?;
-    Ok(Opened { writer, unfinished: None, hides_heal, torn: Torn::default(), has_unmarked_writes: false })
+    Ok(Opened {
+        writer,
+        unfinished: None,
+        hides_heal,
+        torn: Torn::default(),
+        has_unmarked_writes: false,
+    })
 }
 
 fn load(log: &Log, checkpoint: Checkpoint) -> Result<State> {

@@ -32,7 +32,11 @@ pub(crate) const LITTLE_BYTES: u64 = 8 << 20;
 const MUCH_DIVISOR: u64 = 16;
 
 /// Repairs the store in `folder`, which must not be open.
-pub(crate) fn repair(folder: &Folder, options: Options, go_on: &dyn Fn() -> bool) -> Result<Repair> {
+pub(crate) fn repair(
+    folder: &Folder,
+    options: Options,
+    go_on: &dyn Fn() -> bool,
+) -> Result<Repair> {
     let mut survey = Survey::of(folder, options.network)?;
     let mut damage = Vec::new();
     if released::is_in(folder)? {
@@ -63,19 +67,27 @@ pub(crate) fn repair(folder: &Folder, options: Options, go_on: &dyn Fn() -> bool
         loss.missing.extend(unread_codes);
     }
     refuse_to_drop_much(&writer.shared().log, &loss)?;
-    let repair = Repair { has_read_all: true, log_damage: damage, went_back_to, ..Repair::of(&loss) };
+    let repair =
+        Repair { has_read_all: true, log_damage: damage, went_back_to, ..Repair::of(&loss) };
 
     // The pages that only earlier roots read have not been checked.
     UndoLog::remove_from(folder)?;
     folder.remove(Name::Reserve)?;
     writer.shared().log.protect_last_file()?;
-    loss.apply(&mut writer, &Extent::All { go_on, sound_bytes, is_index_damaged, has_other_codes })?;
+    loss.apply(
+        &mut writer,
+        &Extent::All { go_on, sound_bytes, is_index_damaged, has_other_codes },
+    )?;
     Ok(repair)
 }
 
 /// The state from which the store goes on, and its log. No file of pages is given up for it yet. The files
 /// of the index log that the device has kept from it are added to `unreadable`.
-fn choose_state(survey: &Survey, newest: &Newest, unreadable: &mut BTreeSet<u32>) -> Result<(Log, State)> {
+fn choose_state(
+    survey: &Survey,
+    newest: &Newest,
+    unreadable: &mut BTreeSet<u32>,
+) -> Result<(Log, State)> {
     let pages_end = survey.last_end()?.max(newest.checkpoint.pages_end);
     let mut load = |checkpoint: Checkpoint| -> Result<(Log, State)> {
         let log = newest.log(survey, checkpoint, pages_end)?;
@@ -123,7 +135,9 @@ fn forget_kept(State { manifest, .. }: &mut State) {
 fn find_loss(writer: &Writer, rehashes: bool, go_on: &dyn Fn() -> bool) -> Result<(Loss, u64)> {
     let shared = writer.shared();
     let check = |page: &IndexedPage, raw: Result<RawPage>| {
-        let contents = raw.and_then(|raw| if rehashes { check_page(page, raw) } else { Contents::of(&raw.decode()?) });
+        let contents = raw.and_then(|raw| {
+            if rehashes { check_page(page, raw) } else { Contents::of(&raw.decode()?) }
+        });
         Ok(unless_damaged(contents)?.ok_or(*page))
     };
     let mut pages = Vec::new();
@@ -144,7 +158,9 @@ fn find_loss(writer: &Writer, rehashes: bool, go_on: &dyn Fn() -> bool) -> Resul
     for hash in shared.code_hashes() {
         match unless_damaged(shared.code(&hash))?.flatten().filter(|code| keccak256(code) == hash) {
             Some(code) => sound_bytes += code.len() as u64,
-            None => codes.extend(shared.index.read().codes().get(&hash).map(|record| (hash, *record))),
+            None => {
+                codes.extend(shared.index.read().codes().get(&hash).map(|record| (hash, *record)))
+            }
         }
     }
     Ok((Loss::new(writer, pages, codes)?, sound_bytes))
@@ -166,7 +182,9 @@ fn refuse_to_guess(writer: &Writer, unreadable: &BTreeSet<u32>) -> Result<()> {
     if log.bytes()? <= LITTLE_BYTES && !blocks.has_confirmed() {
         return Ok(());
     }
-    let names = unreadable.iter().flat_map(|file| Side::BOTH.map(|side| Name::Index(*file, side).to_string()));
+    let names = unreadable
+        .iter()
+        .flat_map(|file| Side::BOTH.map(|side| Name::Index(*file, side).to_string()));
     Err(Error::Io(format!(
         "a part of the store's index can be read in neither copy; nothing has been dropped. Check the disk, or \
          delete these files to fetch again what they name: {}",

@@ -41,7 +41,12 @@ impl Repair {
 impl fmt::Display for Repair {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { lost_pages, lost_codes, lost_bytes, log_damage, .. } = self;
-        write!(f, "lost {} pages and {} codes, {lost_bytes} bytes in all", lost_pages.len(), lost_codes.len())?;
+        write!(
+            f,
+            "lost {} pages and {} codes, {lost_bytes} bytes in all",
+            lost_pages.len(),
+            lost_codes.len()
+        )?;
         if let Some(number) = self.went_back_to {
             write!(f, "; went back to its state at block {number}")?;
         }

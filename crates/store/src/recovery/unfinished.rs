@@ -27,7 +27,8 @@ impl Unfinished {
         let shared = writer.shared().clone();
         let log = &shared.log;
         // The writes can be made only once, so a moment of errors has to show before that.
-        log.folder().read_until_sure(|| read(log, self.start, self.end, Side::A, |_, _, _| Ok(())))?;
+        log.folder()
+            .read_until_sure(|| read(log, self.start, self.end, Side::A, |_, _, _| Ok(())))?;
         let mut write = Resumed::default();
         let mut damage = read(log, self.start, self.end, Side::A, |item, file, weight| {
             writer.add_index_weight(file, weight);
@@ -35,7 +36,8 @@ impl Unfinished {
                 Item::Entry(entry) => write.add(entry, writer),
                 Item::Manifest(manifest, end) => write.adopt(*manifest, end, writer, reader),
             }
-        })?.faults;
+        })?
+        .faults;
         let mut index = shared.index.write();
         rehash(&mut index)?;
         if index.root_hash(Tree::Accounts) != writer.meta().root {
@@ -72,11 +74,15 @@ impl Resumed {
             Entry::Code(hash, None) => self.changes.dropped_codes.push(hash),
             Entry::SmallCodes(records) => {
                 let log = &writer.shared().log;
-                for (record, hash) in log.folder().read_until_sure(|| hash_small_codes(log, &records))? {
+                for (record, hash) in
+                    log.folder().read_until_sure(|| hash_small_codes(log, &records))?
+                {
                     self.add(Entry::Code(hash.ok_or_else(|| lost(record))?, Some(record)), writer)?;
                 }
             }
-            Entry::Debt(account, debt) => self.changes.debts.push(DebtChange { account, debt, proven: false }),
+            Entry::Debt(account, debt) => {
+                self.changes.debts.push(DebtChange { account, debt, proven: false })
+            }
             Entry::Missing(record) => self.changes.missing.push(record),
         }
         Ok(())
@@ -91,7 +97,13 @@ impl Resumed {
         Ok(record.start.offset as usize..record.end() as usize)
     }
 
-    fn adopt(&mut self, manifest: Manifest, end: LogPosition, writer: &mut Writer, reader: &Reader) -> Result<()> {
+    fn adopt(
+        &mut self,
+        manifest: Manifest,
+        end: LogPosition,
+        writer: &mut Writer,
+        reader: &Reader,
+    ) -> Result<()> {
         let changes = std::mem::take(&mut self.changes);
         if self.files.drain(..).any(|file| file != manifest.pages_end.file) {
             return Err(Error::Damaged("a write of its last heal has lost its manifest".into()));

@@ -49,7 +49,8 @@ impl Decodable for CommitState {
             unlisted: Gaps::decode(input)?,
             ..Meta::default()
         };
-        let mut state = Self { meta, is_repairing: bool::decode(input)?, pinned_end: None, dropped_end: None };
+        let mut state =
+            Self { meta, is_repairing: bool::decode(input)?, pinned_end: None, dropped_end: None };
         // Format 10 goes on with a flag, and the later ones with a list.
         if input.first().is_some_and(|byte| *byte < EMPTY_LIST_CODE) {
             state.meta.position = position_of_format_10(input)?;
@@ -100,7 +101,8 @@ fn position_of_format_10(input: &mut &[u8]) -> alloy_rlp::Result<Position> {
     let has_lost_records = bool::decode(input)?;
     let base = optional(input, TrustedHeader::decode)?;
     let written_to = optional(input, TrustedHeader::decode)?;
-    let progress = Progress { highest_target: 0, written_to, next_block: optional(input, Decodable::decode)? };
+    let progress =
+        Progress { highest_target: 0, written_to, next_block: optional(input, Decodable::decode)? };
     let stand = match base {
         Some(_) if is_provisional && is_on_trial => Stand::Keeps(Kept::Base, Phase::Returning),
         Some(_) if is_provisional => Stand::Keeps(Kept::Base, Phase::Provisional),
@@ -113,7 +115,10 @@ fn first_of_list<T: Decodable>(input: &mut &[u8]) -> alloy_rlp::Result<T> {
     T::decode(&mut alloy_rlp::Header::decode_bytes(input, true)?)
 }
 
-fn optional<T>(input: &mut &[u8], decode: fn(&mut &[u8]) -> alloy_rlp::Result<T>) -> alloy_rlp::Result<Option<T>> {
+fn optional<T>(
+    input: &mut &[u8],
+    decode: fn(&mut &[u8]) -> alloy_rlp::Result<T>,
+) -> alloy_rlp::Result<Option<T>> {
     match input {
         [] => Ok(None),
         [EMPTY_STRING_CODE, rest @ ..] => {

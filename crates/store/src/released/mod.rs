@@ -122,7 +122,11 @@ fn write(survey: &Survey, options: &Options, found: &mut Found) -> Result<()> {
     let write = |state: &mut State, pages_end| {
         let mut index_log = IndexLog::default();
         let file_bytes = IndexLog::file_bytes(options, 0, &state.manifest.meta);
-        index_log.rewrite(&log, Live { index: &state.index, debts: &state.debts, missing: &state.missing }, file_bytes)?;
+        index_log.rewrite(
+            &log,
+            Live { index: &state.index, debts: &state.debts, missing: &state.missing },
+            file_bytes,
+        )?;
         state.manifest.pages_end = pages_end;
         index_log.commit(&log, Entries::default(), &mut state.manifest, file_bytes)
     };
@@ -132,10 +136,15 @@ fn write(survey: &Survey, options: &Options, found: &mut Found) -> Result<()> {
     let manifest = &mut later.state.manifest;
     manifest.kept = Some(write(&mut found.shown.state, found.shown.end)?);
     // Format 10 also has provisional writes with no base under them: a whole block that it could not check.
-    let kept = if found.shown.state.manifest.meta.position.has_base() { Kept::Base } else { Kept::BeforeUnchecked };
+    let kept = if found.shown.state.manifest.meta.position.has_base() {
+        Kept::Base
+    } else {
+        Kept::BeforeUnchecked
+    };
     let position = &manifest.meta.position;
     let stand = Stand::Keeps(kept, Phase::Pinned);
-    manifest.meta.position = Position::new(position.base().cloned(), position.progress(), false, stand);
+    manifest.meta.position =
+        Position::new(position.base().cloned(), position.progress(), false, stand);
     write(&mut later.state, log.end())?;
     log.sync()
 }

@@ -53,17 +53,26 @@ enum Logged {
 }
 
 /// Replays the log from the `snapshot` of this name, if any, to its end or `until` a commit.
-pub(super) fn replay(survey: &Survey, snapshot: Option<Name>, until: Option<LogPosition>) -> Result<Replayed> {
+pub(super) fn replay(
+    survey: &Survey,
+    snapshot: Option<Name>,
+    until: Option<LogPosition>,
+) -> Result<Replayed> {
     let folder = &survey.folder;
     let mut marks = folder.mark_copies(Name::ReleasedMark)?;
     marks.retain(|mark| mark.salt == survey.identity.salt);
     let has_mark = marks.len() >= 2 || until.is_some();
     let synced = marks.iter().chain(survey.headers.values()).map(|header| header.position).max();
-    let mut replayed = Replayed { synced: until.or(synced).unwrap_or_default(), ..Replayed::default() };
+    let mut replayed =
+        Replayed { synced: until.or(synced).unwrap_or_default(), ..Replayed::default() };
 
     let file = snapshot.map_or(Ok(None), |name| folder.open(name))?;
-    let file = file.filter(|file| snapshot == Some(Name::Snapshot) || file.size().is_ok_and(|it| it > 0));
-    let start = file.as_ref().map(|file| unless_damaged(replayed.load_snapshot(survey, file))).transpose()?;
+    let file =
+        file.filter(|file| snapshot == Some(Name::Snapshot) || file.size().is_ok_and(|it| it > 0));
+    let start = file
+        .as_ref()
+        .map(|file| unless_damaged(replayed.load_snapshot(survey, file)))
+        .transpose()?;
     // Files are removed only once there is a snapshot.
     let has_all_files = survey.files.keys().zip(1..).all(|(number, expected)| *number == expected);
     let is_rebuilt = start == Some(None) || (start.is_none() && !has_all_files);
@@ -71,7 +80,11 @@ pub(super) fn replay(survey: &Survey, snapshot: Option<Name>, until: Option<LogP
     if start.is_some() {
         replayed.snapshot = file;
     } else {
-        replayed = Replayed { synced: replayed.synced, dead: find_dead(survey, until)?, ..Replayed::default() };
+        replayed = Replayed {
+            synced: replayed.synced,
+            dead: find_dead(survey, until)?,
+            ..Replayed::default()
+        };
     }
     replayed.read_log(survey, start.unwrap_or(START), until, has_mark, is_rebuilt)?;
 
@@ -94,7 +107,8 @@ pub(super) fn replay(survey: &Survey, snapshot: Option<Name>, until: Option<LogP
     Ok(replayed)
 }
 
-const LOST_SNAPSHOT: &str = "the snapshot of its index, or a file of its log, is missing or cannot be read";
+const LOST_SNAPSHOT: &str =
+    "the snapshot of its index, or a file of its log, is missing or cannot be read";
 
 impl Replayed {
     /// Whether it has all of its base, if perhaps without the snapshot.
@@ -106,9 +120,16 @@ impl Replayed {
     /// Returns where replay starts.
     fn load_snapshot(&mut self, survey: &Survey, file: &Arc<dyn File>) -> Result<LogPosition> {
         let Survey { folder, identity, .. } = survey;
-        let header = Header::read(folder, file)?.filter(|it| it.salt == identity.salt).ok_or(Malformed)?;
+        let header =
+            Header::read(folder, file)?.filter(|it| it.salt == identity.salt).ok_or(Malformed)?;
         let log = pages_up_to(survey, survey.last_end()?);
-        let mut scanner = Scanner::new(folder, file, identity.salt, LogPosition { file: 0, ..START }, file.size()?);
+        let mut scanner = Scanner::new(
+            folder,
+            file,
+            identity.salt,
+            LogPosition { file: 0, ..START },
+            file.size()?,
+        );
         while let Some(Found::Record(_, kind, mut body)) = scanner.next()? {
             let State { index, unread_codes, .. } = &mut self.state;
             let body = &mut body;
@@ -119,7 +140,9 @@ impl Replayed {
                         let (path, cell) = take_page(body)?;
                         index.set(tree, &path, cell, Undo::Replace);
                     }
-                    RecordKind::CodeLocations => _ = index.set_code(take_hash(body)?, take_location(body)?),
+                    RecordKind::CodeLocations => {
+                        _ = index.set_code(take_hash(body)?, take_location(body)?)
+                    }
                     RecordKind::SmallCodeLocations => {
                         for (record, hash) in hash_small_codes(&log, &take_small_codes(body)?)? {
                             match hash {
@@ -152,7 +175,9 @@ impl Replayed {
         for (&number, file) in survey.files.range(start.file..) {
             let has_header = survey.headers.contains_key(&number);
             // A crash may have left a last file that has not even a header.
-            if until.is_some_and(|until| number > until.file) || (has_mark && !has_header && number > self.synced.file) {
+            if until.is_some_and(|until| number > until.file)
+                || (has_mark && !has_header && number > self.synced.file)
+            {
                 break;
             }
             if number != expected && !may_lack_files {
@@ -164,12 +189,20 @@ impl Replayed {
             let last = [until, left_at].into_iter().flatten().find(|end| end.file == number);
             let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
             let first = start.max(LogPosition { file: number, ..START });
-            let mut scanner = Scanner::new(&survey.folder, file, survey.identity.salt, first, last.map_or(size, |it| it.offset.min(size)));
+            let mut scanner = Scanner::new(
+                &survey.folder,
+                file,
+                survey.identity.salt,
+                first,
+                last.map_or(size, |it| it.offset.min(size)),
+            );
             self.end = first;
             self.read_file(&mut scanner, has_mark)?;
             let least = last.unwrap_or(self.synced);
             if least.file == number && size < least.offset {
-                self.state.damage.push(format!("{number:08}.log has {size} of its {} bytes", least.offset));
+                self.state
+                    .damage
+                    .push(format!("{number:08}.log has {size} of its {} bytes", least.offset));
             }
         }
         if self.synced.file > self.end.file {
@@ -183,7 +216,9 @@ impl Replayed {
     fn read_file(&mut self, scanner: &mut Scanner<'_>, has_mark: bool) -> Result<()> {
         while let Some(found) = scanner.next()? {
             let bad = match found {
-                Found::Record(record, kind, body) if self.record(record, kind, body).is_ok() => continue,
+                Found::Record(record, kind, body) if self.record(record, kind, body).is_ok() => {
+                    continue;
+                }
                 Found::Record(record, ..) => record.start,
                 Found::Garbage(bytes) => LogPosition { offset: bytes.start, ..self.end },
             };
@@ -196,7 +231,12 @@ impl Replayed {
         Ok(())
     }
 
-    fn record(&mut self, record: Location, kind: RecordKind, mut body: &[u8]) -> Result<(), Malformed> {
+    fn record(
+        &mut self,
+        record: Location,
+        kind: RecordKind,
+        mut body: &[u8],
+    ) -> Result<(), Malformed> {
         let body = &mut body;
         match kind {
             RecordKind::Commit => {
@@ -219,7 +259,10 @@ impl Replayed {
                 let mut cell = Cell::Empty;
                 if kind != RecordKind::Clear {
                     let node = take_node(body)?;
-                    cell = Cell::Page { node, stored: Stored::of_record(record, take_location(body)?) };
+                    cell = Cell::Page {
+                        node,
+                        stored: Stored::of_record(record, take_location(body)?),
+                    };
                 }
                 let holes = if self.snapshot.is_none() { holes.paths(&path) } else { Vec::new() };
                 self.pending.push(Logged::Cell(tree, path, cell, holes));
@@ -231,7 +274,11 @@ impl Replayed {
     }
 
     /// Ends a write, at the position `end`.
-    fn commit(&mut self, Commit { debts, dropped_codes, codes_digest, state, .. }: Commit, end: LogPosition) {
+    fn commit(
+        &mut self,
+        Commit { debts, dropped_codes, codes_digest, state, .. }: Commit,
+        end: LogPosition,
+    ) {
         let index = &mut self.state.index;
         for logged in self.pending.drain(..) {
             match logged {

@@ -43,7 +43,10 @@ pub(super) fn drop_unnamed(log: &Log, State { index, manifest, .. }: &mut State)
                 let slots = Page::of_inline(page.inline(entry))?;
                 Ok(hash_leaves(&[Section::whole(&slots)])[0].hash() == root)
             };
-            if root != EMPTY_ROOT && trees.contains(&entry.key) && !(entry.inline_bytes() > 0 && is_inline()?) {
+            if root != EMPTY_ROOT
+                && trees.contains(&entry.key)
+                && !(entry.inline_bytes() > 0 && is_inline()?)
+            {
                 trees.remove(&entry.key);
             }
         }

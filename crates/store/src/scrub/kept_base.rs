@@ -18,7 +18,8 @@ pub(super) fn scrub_kept_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<boo
     let mut is_sound = true;
     let numbers = Vec::from_iter(log.files().into_keys().filter(|number| *number <= end.file));
     for number in numbers {
-        is_sound = is_sound && bad_stretches(log, number, end, &while_kept)?.is_some_and(|bad| bad.is_empty());
+        is_sound = is_sound
+            && bad_stretches(log, number, end, &while_kept)?.is_some_and(|bad| bad.is_empty());
     }
     if is_sound || !is_kept() {
         return Ok(true);

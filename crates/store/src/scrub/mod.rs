@@ -125,7 +125,11 @@ impl Shared {
     /// Asks for a repair if the store has been set back, and what it could not read is back.
     pub(crate) fn try_missing(&self) -> Result<()> {
         let missing = self.missing.read().clone();
-        if missing.is_back(&self.log)? || (!missing.records.is_empty() && !missing.has_healed && self.blocks.is_any_sector_back()?) {
+        if missing.is_back(&self.log)?
+            || (!missing.records.is_empty()
+                && !missing.has_healed
+                && self.blocks.is_any_sector_back()?)
+        {
             return Err(Error::Damaged("it lacks records that can now be read again".into()));
         }
         Ok(())

@@ -34,11 +34,15 @@ impl Shared {
         let end = self.log.durable().pages;
         for (done, &number) in files.iter().enumerate().filter(|(_, number)| **number <= end.file) {
             let go_on = || go_on(done as f64 / files.len() as f64);
-            let Some(bad) = bad_stretches(&self.log, number, end, &go_on)? else { return Ok(false) };
+            let Some(bad) = bad_stretches(&self.log, number, end, &go_on)? else {
+                return Ok(false);
+            };
             if !bad.is_empty() {
                 let touched = self.live(|live| {
                     live.locations().filter(|record| record.start.file == number).any(|record| {
-                        bad.iter().any(|it| record.start.offset < it.end && record.end() > it.start.into())
+                        bad.iter().any(|it| {
+                            record.start.offset < it.end && record.end() > it.start.into()
+                        })
                     })
                 });
                 touched.chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
@@ -64,7 +68,9 @@ pub(super) fn bad_stretches(
         scan(Scanner::new(log.folder(), file, log.salt(), start, bytes.end), go_on)
     };
     let device = OnDevice::of(&file);
-    let Some(mut bad) = scan(&device, HEADER_BYTES..last.min(size), go_on)? else { return Ok(None) };
+    let Some(mut bad) = scan(&device, HEADER_BYTES..last.min(size), go_on)? else {
+        return Ok(None);
+    };
     // This does not pause, since the kernel may drop the sound bytes at any moment.
     for stretch in std::mem::take(&mut bad) {
         if scan(&file, stretch.clone(), &|| true)? == Some(Vec::new()) {

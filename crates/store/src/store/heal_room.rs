@@ -53,9 +53,11 @@ impl Store {
     pub(super) fn compact_beside_base(&mut self, bytes: u64) -> Result<bool> {
         // The index log is not cleaned among provisional writes, and the next opening has to read all of it.
         let is_log_long = self.position().is_provisional()
- && self.writer.index_bytes() > self.writer.options().usual_write_bytes()
- && self.writer.is_cleaning_due(false);
-        if !self.is_in_large_heal() || (!is_log_long && self.maintenance.can_wait_for(&self.writer, bytes)) {
+            && self.writer.index_bytes() > self.writer.options().usual_write_bytes()
+            && self.writer.is_cleaning_due(false);
+        if !self.is_in_large_heal()
+            || (!is_log_long && self.maintenance.can_wait_for(&self.writer, bytes))
+        {
             return Ok(false);
         }
         let version = self.writer.version();

@@ -27,13 +27,8 @@ impl Store {
         options.check()?;
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
         let folder = folder.with_sectors_of(options.parity_sector_bytes());
-        let Opened {
-            mut writer,
-            unfinished,
-            hides_heal,
-            torn,
-            has_unmarked_writes,
-        } = recovery::open(&folder, options)?;
+        let Opened { mut writer, unfinished, hides_heal, torn, has_unmarked_writes } =
+            recovery::open(&folder, options)?;
         let mut maintenance = Maintenance::new(&writer)?;
         // A full disk must still open, to be compacted.
         writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;

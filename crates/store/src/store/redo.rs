@@ -39,7 +39,8 @@ impl Store {
     fn blocks_that_restore(&self, header: &TrustedHeader) -> Result<Option<Vec<BlockBody>>> {
         for count in COUNTS {
             let line = self.blocks_up_to(header, count)?.into_iter();
-            let blocks = Vec::from_iter(line.filter_map(|it| BlockBody::new(&it.signed, it.block).ok()));
+            let blocks =
+                Vec::from_iter(line.filter_map(|it| BlockBody::new(&it.signed, it.block).ok()));
             if !blocks.is_empty() && self.root_after(&blocks)? == Some(header.root) {
                 return Ok(Some(blocks));
             }

@@ -36,8 +36,10 @@ impl Store {
         }
         self.writer.allow_undo_log(self.maintenance.room_for_undo_log(&self.writer));
         let kept_root = self.base().filter(|_| self.is_healing_over_base()).map(|base| base.number);
-        let lost_root = self.base().filter(|_| self.position().is_set_back()).map(|base| base.number);
-        self.log().set_kept_base(self.unheld_base().and(self.writer.kept()).map(|kept| kept.pages_end));
+        let lost_root =
+            self.base().filter(|_| self.position().is_set_back()).map(|base| base.number);
+        self.log()
+            .set_kept_base(self.unheld_base().and(self.writer.kept()).map(|kept| kept.pages_end));
         let DiskUse { bytes, limit_bytes, .. } = self.maintenance.disk_use(&self.writer);
         let bytes = bytes + self.writer.undo_log().bytes();
         self.reader.set_disk_use(DiskUse { bytes, limit_bytes, kept_root, lost_root });
@@ -63,7 +65,9 @@ impl Store {
         }
         if self.position().is_provisional() {
             self.reader.drop_held_roots();
-        } else if self.position().is_pinned() && (!self.position().is_set_back() || self.writer.may_give_up_base()) {
+        } else if self.position().is_pinned()
+            && (!self.position().is_set_back() || self.writer.may_give_up_base())
+        {
             self.maintenance.release_reserve(&self.writer)?;
             self.give_up_base()?;
         }

@@ -146,8 +146,7 @@ impl Store {
     /// then have to undo what the old branch has changed.
     pub fn replace_head(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
         let Prepared { after, changes, mut meta } = prepared;
-        let is_current =
-            after.ptr_eq(&self.writer.stamp()) && self.head().is_some();
+        let is_current = after.ptr_eq(&self.writer.stamp()) && self.head().is_some();
         if !is_current || meta.root != header.root || !changes.debts.is_empty() {
             return Err(Error::Incomplete(header.root));
         }

@@ -107,7 +107,9 @@ impl Changes {
 
     /// About what they take on the disk, with both copies of their entries.
     pub(crate) fn disk_bytes(&self) -> u64 {
-        let is_small = |(_, at): &&(B256, Range<usize>)| is_small_code(LogPosition::default().locate(at.clone()));
+        let is_small = |(_, at): &&(B256, Range<usize>)| {
+            is_small_code(LogPosition::default().locate(at.clone()))
+        };
         let small_codes = self.codes.iter().filter(is_small).count();
         let counts = Counts {
             pages: (self.pages.len() + self.restored.len()) as u64,
@@ -127,11 +129,14 @@ impl Changes {
     /// What the index log has to say of them, once their records are at `start` in a store that has these `debts`.
     pub(super) fn entries(&self, start: LogPosition, debts: &Debts) -> Entries {
         let mut entries = Entries::default();
-        let written = self.pages.iter().map(|page| (page.tree, page.path, page.content.cell(start)));
+        let written =
+            self.pages.iter().map(|page| (page.tree, page.path, page.content.cell(start)));
         for (tree, path, cell) in self.restored.iter().copied().chain(written) {
             entries.push(&Entry::Cell(tree, path, cell));
         }
-        entries.push_codes(self.codes.iter().map(|(hash, at)| (start.locate(at.clone()), *hash)).collect());
+        entries.push_codes(
+            self.codes.iter().map(|(hash, at)| (start.locate(at.clone()), *hash)).collect(),
+        );
         for hash in &self.dropped_codes {
             entries.push(&Entry::Code(*hash, None));
         }

@@ -38,14 +38,19 @@ impl Writer {
     pub(crate) fn index_garbage_bytes(&self) -> u64 {
         let weight = self.index_log.weight().max(1);
         let bytes = self.shared().log.index_bytes(|file| !self.keeps_index_file(file));
-        (u128::from(bytes) * u128::from(weight.saturating_sub(self.index_weight())) / u128::from(weight)) as u64
+        (u128::from(bytes) * u128::from(weight.saturating_sub(self.index_weight()))
+            / u128::from(weight)) as u64
     }
 
     /// Whether it is over twice as long as it need be, or by an eighth if room `is_short`.
     pub(crate) fn is_cleaning_due(&self, is_short: bool) -> bool {
         let (live, file_bytes) = (self.index_weight(), self.index_file_bytes());
         // The files of a kept checkpoint stay, so cleaning those only takes room.
-        let allowed = if is_short && self.kept().is_none() { live / 8 + file_bytes / 2 } else { live + 4 * file_bytes };
+        let allowed = if is_short && self.kept().is_none() {
+            live / 8 + file_bytes / 2
+        } else {
+            live + 4 * file_bytes
+        };
         self.index_log.weight() > live + allowed
     }
 
@@ -103,7 +108,8 @@ impl Writer {
     fn commit_entries(&mut self, entries: Entries) -> Result<()> {
         let (shared, file_bytes) = (self.shared().clone(), self.index_file_bytes());
         self.manifest.pages_end = shared.log.end();
-        self.checkpoint = self.index_log.commit(&shared.log, entries, &mut self.manifest, file_bytes)?;
+        self.checkpoint =
+            self.index_log.commit(&shared.log, entries, &mut self.manifest, file_bytes)?;
         shared.log.sync()?;
         self.remove_index_files()
     }

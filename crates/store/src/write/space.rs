@@ -83,7 +83,8 @@ impl Space {
 
     /// Fails if a record of the index was not in them.
     pub(crate) fn check(&self) -> Result<()> {
-        self.lost.map_or(Ok(()), |lost| Err(Error::Damaged(format!("the record at {lost} is missing"))))
+        self.lost
+            .map_or(Ok(()), |lost| Err(Error::Damaged(format!("the record at {lost} is missing"))))
     }
 
     /// Pins the files up to `end`, and no others.

@@ -120,7 +120,8 @@ impl Writer {
     /// there may be no other copy, until the operator says so. A node that cannot tell has confirmed blocks.
     pub(crate) fn may_give_up_base(&self) -> bool {
         let number = self.meta().position.base().map(|base| base.number);
-        !self.shared.blocks.has_confirmed() || (number.is_some() && number == self.options.give_up_root)
+        !self.shared.blocks.has_confirmed()
+            || (number.is_some() && number == self.options.give_up_root)
     }
 
     /// Whether damage has cost some of the state, and that is not back yet.
@@ -271,7 +272,12 @@ impl Writer {
         } else {
             self.checkpoint = self.index_log.commit(log, entries, &mut manifest, file_bytes)?;
             // The write outlasts a kill as soon as the mark has moved, so its undo record comes first.
-            let write = LoggedWrite { changes: &changes, start, before: &self.manifest.meta, manifest: &manifest };
+            let write = LoggedWrite {
+                changes: &changes,
+                start,
+                before: &self.manifest.meta,
+                manifest: &manifest,
+            };
             self.undo_log.append(&shared.index.read(), write, *self.versions[0], log_bytes);
         }
         if durability == Durability::Now {
@@ -284,13 +290,19 @@ impl Writer {
     }
 
     /// Moves the records of `changes` to the log of pages, and returns where they start.
-    fn append_records(&mut self, changes: &mut Changes, durability: Durability) -> Result<LogPosition> {
+    fn append_records(
+        &mut self,
+        changes: &mut Changes,
+        durability: Durability,
+    ) -> Result<LogPosition> {
         let log = &self.shared.log;
         if changes.records.len() == 0 {
             return Ok(log.end());
         }
         let (file_bytes, queued) = match durability {
-            Durability::LaterInBulk => (self.space.bulk_file_bytes(&self.options), Some(Cache::Bypass)),
+            Durability::LaterInBulk => {
+                (self.space.bulk_file_bytes(&self.options), Some(Cache::Bypass))
+            }
             Durability::LaterQueued => (self.space.file_bytes(&self.options), Some(Cache::Fill)),
             _ => (self.space.file_bytes(&self.options), None),
         };
@@ -330,7 +342,8 @@ impl Writer {
     pub(crate) fn adopt_again(&mut self, changes: &Changes, manifest: Manifest, end: LogPosition) {
         let start = LogPosition { offset: 0, ..manifest.pages_end };
         let log_bytes = self.log_bytes();
-        let write = LoggedWrite { changes, start, before: &self.manifest.meta, manifest: &manifest };
+        let write =
+            LoggedWrite { changes, start, before: &self.manifest.meta, manifest: &manifest };
         self.undo_log.append(&self.shared.index.read(), write, *self.versions[0], log_bytes);
         self.checkpoint = manifest.checkpoint(end);
         self.adopt(changes, start, manifest);

@@ -137,7 +137,9 @@ pub(crate) fn is_log(path: &Path) -> bool {
 fn assert_end_is_guarded(disk: &SimFs) {
     let disk = without_unsynced(disk);
     let mut files = disk.index_log_files().into_iter();
-    let last = files.rfind(|it| it.iter().all(|path| disk.files().contains(path) && disk.size(path) > 48)).unwrap();
+    let last = files
+        .rfind(|it| it.iter().all(|path| disk.files().contains(path) && disk.size(path) > 48))
+        .unwrap();
     for path in &last {
         disk.replace(path, Some(disk.read(path)[..disk.size(path) - 1].to_vec()));
     }
@@ -332,7 +334,8 @@ fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_compacted_if_it_has_a
     for seed in sweep_seeds().chain([29]) {
         let (script, empty) = (Script::new(seed), empty());
         let (whole, _) = record(&script, &SimFs::default(), &empty, usize::MAX);
-        let steps = Vec::from_iter(whole.answers.iter().map(|(_, done, state, _)| (*done, state.clone())));
+        let steps =
+            Vec::from_iter(whole.answers.iter().map(|(_, done, state, _)| (*done, state.clone())));
         (0..script.steps.len()).into_par_iter().for_each(|full_from| {
             in_case(format_args!("seed {seed}, step {full_from}"), || {
                 let disk = SimFs::default();
@@ -350,7 +353,8 @@ fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_compacted_if_it_has_a
                     reclaimed.is_ok() || (!has_reserve && reclaimed == Err(Error::Full)),
                     "{reclaimed:?}"
                 );
-                let durable = whole.answers[..=full_from].iter().rposition(|answer| answer.3).unwrap();
+                let durable =
+                    whole.answers[..=full_from].iter().rposition(|answer| answer.3).unwrap();
                 assert_recovers(&disk, &steps[durable..].to_vec());
             });
         });

@@ -64,7 +64,8 @@ fn a_write_that_was_never_committed_stays_out_after_the_file_that_followed_it_ha
     let disk = SimFs::default();
     let mut store = disk.open_store(Options::default()).unwrap();
     commit(&mut store, [change(CONTRACT, (0..20_000).map(key), &[7; 32])]);
-    let marks = ["/state/mark.a", "/state/mark.b"].map(|it| (Path::new(it), disk.read(Path::new(it))));
+    let marks =
+        ["/state/mark.a", "/state/mark.b"].map(|it| (Path::new(it), disk.read(Path::new(it))));
     commit(&mut store, [delete(CONTRACT)]);
     // The power went when all of that write was on the disk but its mark.
     let torn = disk.copy();
@@ -98,7 +99,10 @@ fn a_page_whose_delta_is_lost_goes_back_to_the_delta_before_and_stays_there() {
     flip_in(&disk, &[0xab; 32]);
     assert_eq!(disk.repair_store(layout::options()).unwrap().lost_pages.len(), 1);
     let store = without_copy(&disk, "a", &layout::options());
-    assert_eq!(store.reader().working().slot(&CONTRACT, &key(0)), Ok(B256::repeat_byte(0xaa).into()));
+    assert_eq!(
+        store.reader().working().slot(&CONTRACT, &key(0)),
+        Ok(B256::repeat_byte(0xaa).into())
+    );
     assert_eq!(Summary::of(&store), Summary::of(&open(&disk)));
 }
 

@@ -109,7 +109,8 @@ fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_read() {
     commit(&mut open(&ours).unwrap(), (2..20).map(|account| change(key(account), [], &[])));
     let path = Path::new("/state/00000002.log");
     ours.replace(path, Some(twin.read(path)));
-    let read = open(&ours).and_then(|store| store.reader().code(&alloy_primitives::keccak256([1; 99])));
+    let read =
+        open(&ours).and_then(|store| store.reader().code(&alloy_primitives::keccak256([1; 99])));
     assert!(matches!(read, Err(Error::Damaged(_))), "{read:?}");
 }
 

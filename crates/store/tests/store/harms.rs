@@ -198,7 +198,10 @@ impl Victim {
         assert!(*store.gaps() == self.summary.gaps && store.tip() == self.summary.tip);
         assert_eq!(store.base(), self.summary.base);
         if !is_log(path) {
-            assert!(!repair.has_read_all && Summary::of(&store) == self.summary, "it has a second copy");
+            assert!(
+                !repair.has_read_all && Summary::of(&store) == self.summary,
+                "it has a second copy"
+            );
         }
         let fetched = self.fetch_again(&mut store, &held, &repair);
         self.world.finish(&self.source, &mut store);

@@ -120,7 +120,10 @@ fn rot_in_one_copy_is_found_and_put_right_while_the_roots_stay_held() {
         assert_eq!(store.reader().held(), held);
         assert!(store.reader().rehearse_opening(|| true).unwrap().is_empty());
         let only_it = if name.ends_with('a') { "b" } else { "a" };
-        assert_eq!(without_copy(&without_unsynced(&disk), only_it, &options()).head(), store.head());
+        assert_eq!(
+            without_copy(&without_unsynced(&disk), only_it, &options()).head(),
+            store.head()
+        );
     };
     records(&sound).par_iter().enumerate().for_each(|(case, (copies, record))| {
         let path = &copies[case % 2];
@@ -186,7 +189,9 @@ fn each_copy_makes_up_for_other_records_of_the_other() {
 fn the_loss_of_both_copies_of_any_record_or_file_is_reported_and_a_peer_makes_up_for_it() {
     let (world, sound) = followed();
     let peer = world.import(&SimFs::default(), options());
-    let of_record = |(copies, record): (_, Record)| harmed(&sound, &copies as &[_; 2], &record.at, SectorHarm::Zeros);
+    let of_record = |(copies, record): (_, Record)| {
+        harmed(&sound, &copies as &[_; 2], &record.at, SectorHarm::Zeros)
+    };
     let mut disks = Vec::from_iter(records(&sound).into_iter().map(of_record));
     let files = sound.index_log_files();
     for lost in files.chunks(1).chain([&files[..]]) {
@@ -213,7 +218,10 @@ fn the_repair_of_a_record_that_both_copies_have_lost_may_crash_at_any_call() {
     let all = records(&sound);
     [0, all.len() / 2, all.len() - 1].par_iter().for_each(|at| {
         let (copies, record) = &all[*at];
-        assert_repair_can_be_interrupted("both copies", &harmed(&sound, copies, &record.at, SectorHarm::Zeros));
+        assert_repair_can_be_interrupted(
+            "both copies",
+            &harmed(&sound, copies, &record.at, SectorHarm::Zeros),
+        );
     });
 }
 
@@ -233,7 +241,8 @@ fn the_saved_blocks_make_up_for_both_copies_of_the_last_writes() {
 }
 
 #[test]
-fn a_validator_drops_nothing_while_the_device_reads_neither_copy_and_goes_on_once_they_are_deleted() {
+fn a_validator_drops_nothing_while_the_device_reads_neither_copy_and_goes_on_once_they_are_deleted()
+{
     let mut validator = Validator::new(World::sized(0, 60, 100), validator::options());
     validator.confirm_unsaved(World::block);
     let options = || validator.options.clone();
@@ -261,7 +270,8 @@ fn a_copy_that_is_a_twins_costs_nothing() {
     for (disk, nonce) in [(&twin, 1), (&ours, 2)] {
         let mut world = world.clone();
         let (key, (state, _)) = world.state.accounts.iter().find(|it| it.1.1.is_empty()).unwrap();
-        let block = world.set(&[(*key, Some(larkspur_chain::AccountState { nonce, ..*state }))], &[]);
+        let block =
+            world.set(&[(*key, Some(larkspur_chain::AccountState { nonce, ..*state }))], &[]);
         world.commit(&mut disk.open_store(options()).unwrap(), block).unwrap();
         if nonce == 2 {
             let block = world.set(&[], &[]);
@@ -298,7 +308,10 @@ fn the_loss_of_one_copy_of_any_manifest_does_not_cost_the_root_under_a_heal_or_a
             in_case(format_args!("block {block}, {lost:?}, {:?}", record.at), || {
                 let disk = harmed(&sound, lost, &record.at, SectorHarm::Zeros);
                 disk.repair_store(options.clone()).unwrap();
-                assert_eq!(open_checked(&disk).unwrap().audit(|_| {}).unwrap().header, world.header());
+                assert_eq!(
+                    open_checked(&disk).unwrap().audit(|_| {}).unwrap().header,
+                    world.header()
+                );
             });
         }
     }
@@ -344,21 +357,25 @@ fn scrubs_that_are_each_stopped_early_come_to_the_end_of_the_store_too() {
 
 #[test]
 fn the_check_after_a_crash_reads_the_newest_files_and_those_without_parity() {
-    let (disk, options) = (SimFs::default(), Options { file_bytes: 32 << 20, ..Options::default() });
+    let (disk, options) =
+        (SimFs::default(), Options { file_bytes: 32 << 20, ..Options::default() });
     let mut store = disk.open_store(options.clone()).unwrap();
     for file in 0..11 {
         let codes = (0..32).map(|at| [vec![file; 1 << 20], vec![at]].concat().into());
         store.write(&Proven::from_codes(codes.collect())).unwrap();
     }
     store.close().unwrap();
-    let files = Vec::from_iter(disk.files().into_iter().filter(|it| is_log(it) && disk.size(it) > 1 << 20));
+    let files =
+        Vec::from_iter(disk.files().into_iter().filter(|it| is_log(it) && disk.size(it) > 1 << 20));
     let check = |harm: &dyn Fn(&SimFs)| {
         let disk = disk.copy();
         harm(&disk);
-        let checked = disk.open_store(options.clone()).unwrap().reader().check_newest_files(|| true);
+        let checked =
+            disk.open_store(options.clone()).unwrap().reader().check_newest_files(|| true);
         (checked, disk.traffic().read_bytes)
     };
-    let zero = |path| move |disk: &SimFs| disk.harm_sector(path, 1 << 20..2 << 20, SectorHarm::Zeros);
+    let zero =
+        |path| move |disk: &SimFs| disk.harm_sector(path, 1 << 20..2 << 20, SectorHarm::Zeros);
     let (checked, read_bytes) = check(&zero(&files[0]));
     assert!(checked == Ok(true) && (256 << 20..300 << 20).contains(&read_bytes), "{read_bytes}");
     assert!(matches!(check(&zero(&files[4])).0, Err(Error::Damaged(_))));

@@ -176,7 +176,10 @@ fn a_full_disk_serves_no_block_past_its_torn_mark() {
             assert_eq!(opened.head(), store.head());
             match opened.ensure_recovered() {
                 Ok(()) => {
-                    assert!(is_cut_reported(&disk, &last, disk.size(&last[0]) - 1), "the block has passed for a torn write")
+                    assert!(
+                        is_cut_reported(&disk, &last, disk.size(&last[0]) - 1),
+                        "the block has passed for a torn write"
+                    )
                 }
                 Err(error) => assert!(is_full && error == Error::Full),
             }

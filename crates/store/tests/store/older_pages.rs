@@ -209,7 +209,10 @@ fn such_a_page_that_has_a_delta_by_now_comes_back_from_parity_or_else_with_its_s
     let store = recover(&disk, &validator.options, None);
     assert_has_cut_nothing_off(&store, &validator.head);
     // It lacks only the changes of that delta.
-    assert_eq!(world::read(&store.reader().working(), Tree::Storage(B256::repeat_byte(7))).keys(), slots.keys());
+    assert_eq!(
+        world::read(&store.reader().working(), Tree::Storage(B256::repeat_byte(7))).keys(),
+        slots.keys()
+    );
     disk.make_unreadable(&path, 0..0);
     validator.assert_has_confirmed_root(&recover(&disk, &validator.options, Some(store)));
 }

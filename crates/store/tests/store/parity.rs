@@ -23,9 +23,7 @@ fn options() -> Options {
 /// Whether the file is of the log, of its parity, of the index log or of the mark.
 fn is_protected(path: &Path) -> bool {
     let name = path.file_name().unwrap().to_str().unwrap();
-    name.ends_with(".log")
-        || name.contains(".parity")
-        || SimFs::other_copy(path).is_some()
+    name.ends_with(".log") || name.contains(".parity") || SimFs::other_copy(path).is_some()
 }
 
 /// Every sector of every file in the folder `dir`.
@@ -62,7 +60,9 @@ fn for_each_bad_sector(sound: &SimFs, dir: &str, check: impl Fn(&SimFs, &dyn Fn(
 /// A validator whose log has several files, and whose block log has none of its blocks.
 fn aged(seed: u64) -> Validator {
     let mut validator = Validator::new(World::sized(seed, 60, 400), options());
-    while !validator.disk.files().contains(&"/state/00000003.log".into()) || validator.head.number < 5 {
+    while !validator.disk.files().contains(&"/state/00000003.log".into())
+        || validator.head.number < 5
+    {
         validator.confirm_unsaved(World::block);
     }
     validator
@@ -332,7 +332,9 @@ fn a_disk_with_room_for_a_write_and_none_for_its_parity_takes_the_write_and_prot
     let disk = without_unsynced(&short);
     disk.harm_sector(path, SECTOR_BYTES..2 * SECTOR_BYTES, SectorHarm::Unreadable);
     let store = disk.open_store(options).unwrap();
-    assert!(store.reader().scrub(|| true) == Ok(true) && Summary::of(&store) == Summary::of(&stores[0]));
+    assert!(
+        store.reader().scrub(|| true) == Ok(true) && Summary::of(&store) == Summary::of(&stores[0])
+    );
 }
 
 #[test]

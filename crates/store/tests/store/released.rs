@@ -319,7 +319,10 @@ fn each_loses_nothing_on_a_full_disk_and_goes_on_once_there_is_room() {
             in_case(format_args!("{name}, {free_bytes} bytes free"), || {
                 let opened = try_open(name, &disk).map(drop);
                 let disk = without_unsynced(&disk);
-                assert!(opened == Err(Error::Full) || (opened.is_ok() && is_refused(&disk)), "{opened:?}");
+                assert!(
+                    opened == Err(Error::Full) || (opened.is_ok() && is_refused(&disk)),
+                    "{opened:?}"
+                );
                 disk.set_capacity(None);
                 released.assert_goes_on(name, &disk, &peer);
             });

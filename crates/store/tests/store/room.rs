@@ -134,14 +134,19 @@ fn largest_write_bytes(disk: &SimFs) -> usize {
     }
     let mut ends = Vec::new();
     for [path, _] in disk.index_log_files() {
-        for record in StoreFile::read(disk, &path).records.iter().filter(|it| it.holds() == Holds::Commit) {
+        for record in
+            StoreFile::read(disk, &path).records.iter().filter(|it| it.holds() == Holds::Commit)
+        {
             // A manifest begins with its first file, and the end of its pages.
-            let fields = &mut alloy_rlp::Header::decode_bytes(&mut &record.payload[1..], true).unwrap();
+            let fields =
+                &mut alloy_rlp::Header::decode_bytes(&mut &record.payload[1..], true).unwrap();
             <u32 as alloy_rlp::Decodable>::decode(fields).unwrap();
             ends.push(<End as alloy_rlp::Decodable>::decode(fields).unwrap());
         }
     }
-    let grown = |pair: &[End]| pair[1].offset - if pair[0].file == pair[1].file { pair[0].offset } else { 48 };
+    let grown = |pair: &[End]| {
+        pair[1].offset - if pair[0].file == pair[1].file { pair[0].offset } else { 48 }
+    };
     ends.windows(2).map(grown).max().unwrap()
 }
 

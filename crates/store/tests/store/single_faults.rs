@@ -55,7 +55,11 @@ fn the_loss_of_the_mark_or_of_a_header_does_not_cost_the_root_under_a_heal() {
                 }
             }
         }
-        assert_eq!(open_checked(&disk).unwrap().reader().latest().unwrap().0, before.header(), "harm {harm}");
+        assert_eq!(
+            open_checked(&disk).unwrap().reader().latest().unwrap().0,
+            before.header(),
+            "harm {harm}"
+        );
         disk.repair_store(options()).unwrap();
         assert_eq!(open_checked(&disk).unwrap().head(), Some(before.header()), "harm {harm}");
     }
@@ -206,7 +210,8 @@ fn a_trial_that_is_rolled_back_on_a_full_disk_that_copies_on_write_leaves_no_dam
 }
 
 #[test]
-fn a_page_that_a_repair_has_dropped_does_not_come_back_unnoticed_when_a_copy_of_the_index_is_lost() {
+fn a_page_that_a_repair_has_dropped_does_not_come_back_unnoticed_when_a_copy_of_the_index_is_lost()
+{
     let options = Options { file_bytes: 1 << 20, ..options() };
     let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
     let contract = world.large_block(100, 0, 0).accounts[0].key;

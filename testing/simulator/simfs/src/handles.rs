@@ -118,8 +118,12 @@ impl SimFs {
 
     /// Both copies of each file of the index log in [`Self::STORE`], oldest first.
     pub fn index_log_files(&self) -> Vec<[PathBuf; 2]> {
-        let ours = self.files().into_iter().filter(|it| it.starts_with(Self::STORE) && Self::is_index_log(it));
-        let mut files = Vec::from_iter(ours.map(|path| ["a", "b"].map(|side| path.with_extension(side))));
+        let ours = self
+            .files()
+            .into_iter()
+            .filter(|it| it.starts_with(Self::STORE) && Self::is_index_log(it));
+        let mut files =
+            Vec::from_iter(ours.map(|path| ["a", "b"].map(|side| path.with_extension(side))));
         files.dedup();
         files
     }

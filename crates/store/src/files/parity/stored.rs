@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 use super::names::{SUFFIXES, WHOLE, if_found, with_suffix};
 use super::stripe::{Entry, HEADING_BYTES, Heading, Label};
 use crate::files::retry::FailedRead;
-use crate::files::{Side, 
-    Cache, File, FileSystem, Folder, Header, Name, OnDevice, Part, read_either_way,
+use crate::files::{
+    Cache, File, FileSystem, Folder, Header, Name, OnDevice, Part, Side, read_either_way,
 };
 use crate::{Error, Result};
 
@@ -125,7 +125,8 @@ impl<'a> Look<'a> {
         }
         let marks = Side::BOTH.map(|side| self.folder.mark_copies(Name::Mark(side)));
         let marks = marks.into_iter().collect::<Result<Vec<_>>>().map(|marks| marks.concat());
-        self.note(marks).is_some_and(|it| it.is_empty() || it.iter().any(|mark| mark.salt == label.salt))
+        self.note(marks)
+            .is_some_and(|it| it.is_empty() || it.iter().any(|mark| mark.salt == label.salt))
     }
 
     /// All entries that protect the byte at `offset`, longest first.

@@ -20,9 +20,7 @@ impl Life {
         let is_resized = self.features.resize.is_some();
         let sector_bytes = options.parity_sector_bytes();
         let mut sectors = sectors_in(&self.disk, SimFs::STORE, sector_bytes);
-        sectors.retain(|(path, _)| {
-            is_log(path) || SimFs::other_copy(path).is_some()
-        });
+        sectors.retain(|(path, _)| is_log(path) || SimFs::other_copy(path).is_some());
         let last = sectors.iter().rfind(|(path, _)| is_log(path));
         for (path, at) in sectors.choose(&mut rng).into_iter().chain(last) {
             let disk = self.disk.copy();

@@ -124,7 +124,10 @@ impl Life {
                 return crate::marks::MARKS.iter().for_each(|it| disk.replace(Path::new(it), None));
             }
             Harm::IndexOfBackup => {
-                let is_older = |it: &PathBuf| self.backup.as_ref().is_some_and(|dir| it.starts_with(dir)) && SimFs::is_index_log(it);
+                let is_older = |it: &PathBuf| {
+                    self.backup.as_ref().is_some_and(|dir| it.starts_with(dir))
+                        && SimFs::is_index_log(it)
+                };
                 if let Some(older) = disk.files().into_iter().rfind(is_older) {
                     let ours = Path::new(SimFs::STORE).join(older.file_name().unwrap());
                     disk.replace(&ours, Some(disk.read(&older)));
