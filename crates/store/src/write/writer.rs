@@ -199,9 +199,9 @@ impl Writer {
         &self.undo_log
     }
 
-    /// The size of the log of pages and of the index log.
+    /// The size of the log of pages, with its parity, and of the index log.
     fn log_bytes(&self) -> u64 {
-        self.space.bytes() + self.index_bytes()
+        self.options.with_parity(self.space.bytes()) + self.index_bytes()
     }
 
     /// Lets the undo log take `bytes`, less what is written to the log from now on.
