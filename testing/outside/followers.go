@@ -40,10 +40,10 @@ var (
 	amongBlocks = fileDamage{"a bad sector in the block log", toEach("blocks.*", func(path string) { zeroSectors(path, 1+rand.N[int64](3), 1) }), true}
 	lostBlocks  = fileDamage{"a lost block log", toEach("blocks.*", remove), true}
 
-	badMark   = fileDamage{"a bad sector in the mark", toEach("mark", zeroAnySector), true}
-	lostMark  = fileDamage{"a lost mark", toEach("mark", remove), true}
-	badIndex  = fileDamage{"a bad sector in the index", toEach("index", zeroAnySector), true}
-	lostIndex = fileDamage{"a lost index", toEach("index", remove), true}
+	badMark   = fileDamage{"a bad sector in the mark", toEach("mark.?", zeroAnySector), true}
+	lostMark  = fileDamage{"a lost mark", toEach("mark.?", remove), true}
+	badIndex  = fileDamage{"a bad sector in one copy of the index", toEach("index.*.a", zeroAnySector), true}
+	lostIndex = fileDamage{"a lost copy of the index", toEach("index.*.a", remove), true}
 )
 
 func followers() []story {
@@ -56,7 +56,6 @@ func followers() []story {
 		followed("blocks", endOfBlocks, endOfLog.with(amongBlocks).needsPeer(), endOfLog.with(lostBlocks).needsPeer()),
 		followed("mark", badMark, endOfLog.with(badMark), endOfLog.with(lostMark)),
 		bothWays("follower-index", slowInterval, func(t *trial) {
-			t.makeIndex()
 			newFollower(t).endure(badIndex, endOfLog.with(lostIndex), lostIndex)
 		}),
 		bothWays("follower-healed", slowInterval, func(t *trial) {

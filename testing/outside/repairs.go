@@ -89,9 +89,9 @@ func (l *link) repairEachHarm(server *node, crash func(before int64) int64) {
 	}{
 		{"a rotten page", rotPage},
 		{"a rotten last commit", rotEnd},
-		{"a lost index", lose("index")},
-		{"a lost mark", lose("mark")},
-		{"a rotten page and no index", func() int64 { return rotPage() + lose("index")() }},
+		{"a lost index", lose("index.*.a")},
+		{"a lost mark", lose("mark.?")},
+		{"a rotten page and no index", func() int64 { return rotPage() + lose("index.*.a")() }},
 		{"a rotten file heading", rotHeading},
 		{"the loss of the newest file", loseFile(slices.Max)},
 		{"the loss of the oldest file", loseFile(slices.Min)},

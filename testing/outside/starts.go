@@ -64,7 +64,7 @@ func (n *node) refusesForeignFolder() {
 	n.refusesFolder("of another genesis", "--network", other.file)
 	replaceFile(other.file, bytes.Replace(readFile(n.network), fmt.Append(nil, "id = ", networkID), []byte("id = 1"), 1))
 	n.refusesFolder("of another network", "--network", other.file)
-	for _, path := range n.files("*.log", "index", "mark", "blocks.*") {
+	for _, path := range n.files("*.log", "index.*", "mark.?", "blocks.*") {
 		n.raiseFormat(path)
 	}
 	n.refusesFolder("of another format")

@@ -263,16 +263,16 @@ func serveThroughDamage(c *chain, n *node) {
 		do   func()
 	}{
 		{"a rotten log", func() { n.rot("*.log") }},
-		{"a rotten index", func() { n.rot("index") }},
-		{"a rotten mark", func() { n.rot("mark") }},
+		{"a rotten index", func() { n.rot("index.*.?") }},
+		{"a rotten mark", func() { n.rot("mark.?") }},
 		{"a rotten block log", func() { endOfBlocks.with(amongBlocks).do(n) }},
-		{"half an index", each(halve, "index")},
-		{"a lost index", each(os.Remove, "index")},
+		{"half an index", each(halve, "index.*.?")},
+		{"a lost index", each(os.Remove, "index.*.?")},
 		{"half of each file of the log", each(halve, "*.log")},
 		{"a lost log", each(os.Remove, "*.log")},
-		{"a lost mark", each(os.Remove, "mark")},
+		{"a lost mark", each(os.Remove, "mark.?")},
 		{"a lost block log", func() { lostBlocks.do(n) }},
-		{"noise in the small files", each(scribble, "mark", "index", "reserve", "../peers.txt", "../pace.json")},
+		{"noise in the small files", each(scribble, "mark.?", "index.*.?", "reserve", "../peers.txt", "../pace.json")},
 	} {
 		n.kill()
 		n.damage(harm.what)

@@ -160,7 +160,7 @@ func (n *node) verifyExactly() {
 	for range 20 {
 		check(os.MkdirAll(copied.disk.path, 0o755))
 		check(run("cp", "-r", n.folder(), copied.folder()))
-		path := pick(copied.largestLog(), copied.largestLog(), pick(copied.files("*.log", "index", "mark")...))
+		path := pick(copied.largestLog(), copied.largestLog(), pick(copied.files("*.log", "index.*.?", "mark.?")...))
 		rotAt(path, rand.N(size(path)-4))
 		if n.commandOn(copied.folder(), "verify").Run() == nil {
 			n.auditFolder("tools", copied.folder(), c, c.head().Number)

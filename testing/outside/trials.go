@@ -60,10 +60,9 @@ func confirmations() []story {
 		damaged("commit", func(n *node) { last := n.newest("*.log"); rotAt(last, size(last)-4) }),
 		damaged("blocks", endOfLog.with(endOfBlocks).do),
 		bothWays("damaged-index", slowInterval, func(t *trial) {
-			t.makeIndex()
-			t.confirmThenDamage("index", func(n *node) { n.rot("index") })
+			t.confirmThenDamage("index", func(n *node) { n.rot("index.*.a") })
 		}),
-		damaged("mark", func(n *node) { n.rot("mark") }),
+		damaged("mark", func(n *node) { n.rot("mark.?") }),
 		damaged("validators", func(n *node) { n.rot("../validators.rlp") }),
 	)
 }
@@ -386,16 +385,6 @@ func (t *trial) confirmThenDamage(what string, damage func(*node)) {
 	t.restart()
 	t.watch()
 	t.catchUp("damage to the " + what)
-}
-
-// makeIndex has the node repair its store, since nothing else writes an index for one so small.
-func (n *node) makeIndex() {
-	n.terminate()
-	n.damage(lostMark.what)
-	lostMark.do(n)
-	n.start()
-	n.until("repair", "its repair writes an index", func(s status) bool { return s.Number != nil && len(n.files("index")) > 0 })
-	n.finish("repairing", statusLagMs)
 }
 
 // isolated runs a step while the node cannot reach its peer.

@@ -1,6 +1,6 @@
 //! The record of a code: its hash, and then its bytes.
 //!
-//! A *small* code goes without its hash, in its record and in the snapshot, and is hashed whenever it is
+//! A *small* code goes without its hash, in its record and in the index log, and is hashed whenever it is
 //! read. Those copies would take more room than the code, and more than the size limit has for it.
 
 use std::ops::Range;
@@ -11,7 +11,7 @@ use larkspur_trie::Malformed;
 use crate::codec::take_hash;
 use crate::files::{Location, RecordKind, Records, SharedRecord, SharedRecords};
 
-/// From this size on, half of a code's size pays for its hash in the record, two snapshots and the reserve.
+/// From this size on, half of a code's size pays for its hash in the record and in both copies of the index log.
 const LARGE_BYTES: usize = 512;
 
 /// More than a record adds to its code.

@@ -122,7 +122,7 @@ impl Options {
 
     /// The size below which the pages of a branch become one again. It is half of the size at which they
     /// were split, so that no page goes back and forth. Any smaller, and their headings and their
-    /// entries in the snapshot could take more than the bound on the disk allows.
+    /// entries in the index log could take more than the bound on the disk allows.
     pub(crate) fn merge_limit(&self) -> u64 {
         self.page_bytes as u64 / 2
     }

@@ -193,7 +193,7 @@ func cloneDatabase(from, to string) error {
 		return err
 	}
 	// A closed Larkspur store never writes to a file again: it replaces it, or starts the next.
-	_, err = os.Stat(filepath.Join(from, "mark"))
+	_, err = os.Stat(filepath.Join(from, "mark.a"))
 	isLarkspur := err == nil
 	for _, file := range files {
 		source, target := filepath.Join(from, file.Name()), filepath.Join(to, file.Name())

@@ -95,34 +95,6 @@ pub(super) fn is_stored(disk: &SimFs, options: &Options, root: B256, chain: &Cha
     promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))
 }
 
-/// The same for a root that a store has held since it opened on a full disk. That opening may end the log
-/// at the mark. A disk with room then gives a later root, and one that is still full must give this one.
-pub(super) fn is_stored_at_mark(
-    disk: &SimFs,
-    options: &Options,
-    held: &TrustedHeader,
-    chain: &Chain,
-) -> Verdict {
-    let read_only = Options { read_only: true, ..options.clone() };
-    let with_room = verifies(synced_copy(disk).open_store(read_only), chain)?;
-    if with_room.root == held.root {
-        return Ok(());
-    }
-    let is_later = chain.made_ms(&with_room) > chain.made_ms(held);
-    promise(1, is_later, || format!("a power cut would go back to {}", with_room.number))?;
-    let full = synced_copy(disk);
-    full.set_full(true);
-    // An audit would fail for any heal before the mark, which an opening that can write makes again.
-    let reads = || {
-        let store = full.open_store(options.clone())?;
-        let is_held = store.reader().latest().is_some_and(|(header, _)| header.root == held.root);
-        promise(1, is_held, || format!("its mark is not at {}", name(held)))?;
-        is_consistent(&store, chain)?;
-        reads_truly(&store.reader(), held, chain)
-    };
-    reads().map_err(|error| Violation::Promise(1, format!("on a full disk: {error}")))
-}
-
 /// Promise 1: a copy of a store passes `larkspur verify`, at a root of the chain. No fault of the
 /// original's disk excuses a failure.
 pub(super) fn verifies(
@@ -248,39 +220,4 @@ pub(super) fn answers_truly(reader: &Reader, request: &Request, chain: &Chain) -
         false => answer.is_refusal(),
     };
     promise(5, right, || format!("{request:?} got {answer:?}, not {truth:?}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use larkspur_chain::Block;
-
-    use super::*;
-    use crate::chain::import;
-    use crate::setup::Setup;
-
-    #[test]
-    fn a_later_root_on_the_disk_is_excused_only_if_the_mark_is_at_the_held_one() {
-        let mut setup = Setup::plain(0);
-        setup.store.file_bytes = 1 << 20;
-        let mut chain = Chain::new(&setup);
-        (1..3).for_each(|second| chain.advance(second * 1000, true));
-        let (disk, _) = import(&chain.states[0], &chain.headers[0], &setup.store).unwrap();
-        let mut store = disk.open_store(setup.store.clone()).unwrap();
-        let mark = std::path::Path::new(SimFs::STORE).join("mark");
-        let mut marks = Vec::new();
-        for number in 1..3 {
-            let (header, block) = chain.block(number).unwrap();
-            let prepared = store.prepare(&[Block::decode(&block).unwrap()]).unwrap();
-            store.commit(prepared, header).unwrap();
-            marks.push(disk.read(&mark));
-        }
-        chain.advance(3000, true);
-        let passes = |held| is_stored_at_mark(&disk, &setup.store, held, &chain).is_ok();
-        let passing = || Vec::from_iter(chain.headers.iter().map(passes));
-        assert_eq!(passing(), [false, false, true, false]);
-
-        disk.replace(&mark, Some(marks.remove(0)));
-        assert_eq!(passing(), [false, true, true, false]);
-        assert!(is_stored(&disk, &setup.store, chain.headers[1].root, &chain).is_err());
-    }
 }

@@ -84,8 +84,6 @@ fn a_check_in_the_background_is_waited_for_only_once_damage_has_shown() {
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into(), vec![8; 1000].into()])).unwrap();
     drop(store);
-    // An opening does not read what the snapshot of a repair covers.
-    disk.repair_store(Options::default()).unwrap();
     drop(start(&disk));
     for path in disk.files() {
         if let Some(at) = disk.read(&path).windows(code.len()).position(|it| it == code) {
@@ -340,18 +338,18 @@ fn damage_does_not_keep_a_full_disk_from_being_compacted() {
     delete_backup(&disk);
     disk.set_capacity(Some(disk.used_bytes()));
     let mut supervisor = wait_for_room(&disk);
-    disk.flip_bit(Path::new("/state/index"), 100);
+    disk.flip_bit(&disk.index_log_files()[0][0], 60);
     assert!(opens_soon(&mut supervisor));
     assert_eq!(supervisor.store().unwrap().head().unwrap().number, 17);
 }
 
 #[test]
-fn the_scrub_has_a_snapshot_that_rots_replaced() {
+fn the_scrub_has_an_index_log_that_rots_replaced() {
     let disk = full_disk_with_backup();
     disk.set_capacity(None);
     let (mut supervisor, access) = start(&disk);
     let command = || Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE);
-    disk.flip_bit(Path::new("/state/index"), 100);
+    disk.index_log_files().pop().unwrap().iter().for_each(|copy| disk.flip_bit(copy, 60));
     assert!(command().is_err());
     access.scrub(|| true);
     while supervisor.maintain() {}
@@ -360,7 +358,7 @@ fn the_scrub_has_a_snapshot_that_rots_replaced() {
 }
 
 #[test]
-fn reported_damage_to_a_live_record_after_the_snapshot_is_mended() {
+fn reported_damage_to_a_live_record_is_mended() {
     let (disk, code) = (SimFs::default(), vec![7; 1000]);
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
@@ -384,8 +382,6 @@ fn a_report_outlasts_a_power_cut_and_a_stop_and_keeps_the_store_closed_until_all
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
     drop(store);
-    // An opening does not read what the snapshot of a repair covers.
-    disk.repair_store(Options::default()).unwrap();
     let log = Path::new("/state/00000001.log");
     disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
     reports(&disk).leave().unwrap();

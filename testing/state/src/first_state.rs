@@ -43,8 +43,8 @@ pub fn generate(
     Ok(first_state)
 }
 
-/// Copies the folder of a store that nobody is writing to, as a crash would leave it. The snapshot
-/// of the index and every file of the log but the last never change, so they are shared.
+/// Copies the folder of a store that nobody is writing to, as a crash would leave it. The files
+/// of its two logs never change, but for the last of each, so they are shared.
 pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
     clone_store_by(from, to, &|from, to| fs::copy(from, to).map(drop))
 }
@@ -59,11 +59,15 @@ pub fn clone_store_by(
     let paths = from.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let is_log = |path: &&PathBuf| path.extension().is_some_and(|ending| ending == "log");
     let last_log = paths.iter().filter(is_log).max();
+    let index_file = |path: &PathBuf| {
+        path.file_stem()?.to_str()?.strip_prefix("index.")?.parse::<u32>().ok()
+    };
+    let last_index_file = paths.iter().filter_map(index_file).max();
     for from in paths.iter().filter(|path| !path.ends_with("reserve")) {
         let to = to.join(from.file_name().unwrap_or_default());
         if from.is_dir() {
             clone_store_by(from, &to, copy)?;
-        } else if from.ends_with("index") || (is_log(&from) && Some(from) != last_log) {
+        } else if index_file(from).is_some_and(|file| Some(file) != last_index_file) || (is_log(&from) && Some(from) != last_log) {
             fs::hard_link(from, to)?;
         } else {
             copy(from, &to)?;

@@ -57,8 +57,7 @@ fn a_damaged_store_is_repaired_in_its_own_folder() {
     assert!(entries.filter(|path| path.is_dir()).eq([place.path("data/state")]));
 }
 
-/// Gives the store in `data` a snapshot of its index, so that opening it reads none of its pages,
-/// and then flips a bit in one that no block touches.
+/// Flips a bit in a page of the store in `data` that no block touches.
 fn rot_unseen(place: &Place) {
     let options = Options { network: 7, file_bytes: 1 << 10, ..Options::default() };
     Store::open(place.path("data/state"), options).unwrap().close().unwrap();
@@ -145,8 +144,10 @@ fn a_follower_that_damage_has_set_back_is_neither_exported_nor_backed_up() {
     common::advance(&mut store);
     store.save_applied(&[]).unwrap();
     drop(store);
-    fs::remove_file(state.join("00000002.log")).unwrap();
-    for (path, bytes) in earlier.iter().filter(|(path, _)| path.ends_with("mark")) {
+    for name in ["00000002.log", "index.00000002.a", "index.00000002.b"] {
+        fs::remove_file(state.join(name)).unwrap();
+    }
+    for (path, bytes) in earlier.iter().filter(|(path, _)| path.file_stem() == Some("mark".as_ref())) {
         fs::write(state.join(path), bytes).unwrap();
     }
     for line in ["export --datadir data", "backup --datadir data --to copy"] {
@@ -175,11 +176,10 @@ fn a_backup_takes_nothing_from_the_file_of_validators_but_one_sound_copy() {
 fn a_node_mends_the_damage_that_a_backup_has_met() {
     let place = Place::new();
     common::genesis(&place.path("data/state"));
-    // This writes a snapshot.
-    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
     let node = place.start(RUN);
     node.wait_until("its store is open", |status| status["number"] == 0);
-    place.write("data/state/index", "nonsense");
+    place.write("data/state/index.00000001.a", "nonsense");
+    place.write("data/state/index.00000001.b", "nonsense");
     place.refuses("backup --datadir data --to copy", 1, &["damaged", "the node has been told"]);
     wait_until("it has taken the report", || !place.path("data/state/DAMAGED").exists());
     let backup = || place.command("backup --datadir data --to copy").output().unwrap();
@@ -189,8 +189,6 @@ fn a_node_mends_the_damage_that_a_backup_has_met() {
 fn assert_tells_the_node_of_a_damaged_page(line: &str) {
     let place = Place::new();
     common::genesis(&place.path("data/state"));
-    // An opening reads no page that this snapshot covers.
-    Store::repair(place.path("data/state"), Options::default(), || true).unwrap();
     let node = place.start(RUN);
     node.wait_until("its store is open", |status| status["number"] == 0);
     let log = place.path("data/state/00000001.log");

@@ -52,7 +52,11 @@ fn a_store_of_another_genesis_is_refused_and_left_alone_even_if_it_needs_a_repai
     write_edited(&place, "network.toml", |network| {
         network.genesis.as_mut().unwrap().hash = B256::repeat_byte(1);
     });
-    std::fs::remove_file(place.path("data/state/mark")).unwrap();
+    let is_index = |path: &PathBuf| path.to_string_lossy().contains("index.");
+    let state = place.path("data/state");
+    for first in files(&state).into_keys().filter(is_index).take(2) {
+        std::fs::remove_file(first).unwrap();
+    }
     let before = files(&place.path("data/state"));
     place.refuses(RUN, 1, &["another genesis"]);
     assert_eq!(files(&place.path("data/state")), before);

@@ -59,6 +59,10 @@ impl Log {
     }
 
     fn advance(&self, mark: &mut Mark, position: LogPosition) -> Result<()> {
+        if mark.is_disowned() {
+            *mark = self.new_mark(position)?;
+            return Ok(());
+        }
         let advanced = mark.advance(self.header(position));
         // The kernel reads a sector before it writes a part of it.
         if advanced.is_err() && mark.is_unreadable() {
@@ -69,8 +73,8 @@ impl Log {
     }
 
     /// A full disk has no room for new files, so the old ones are written over.
-    fn new_mark(&self) -> Result<Mark> {
-        let header = self.header(self.tail.lock().marked);
+    fn new_mark(&self, position: LogPosition) -> Result<Mark> {
+        let header = self.header(position);
         match Mark::create(self.folder(), header) {
             Err(Error::Full) => Mark::overwrite(self.folder(), header),
             created => created,
@@ -81,7 +85,8 @@ impl Log {
     pub(crate) fn make_mark(&self) -> Result<()> {
         let mut mark = self.mark.lock();
         if mark.is_none() {
-            *mark = Some(self.new_mark()?);
+            let marked = self.tail.lock().marked;
+            *mark = Some(self.new_mark(marked)?);
         }
         Ok(())
     }
@@ -91,8 +96,13 @@ impl Log {
         let mut mark = self.mark.lock();
         let damaged = self.folder().damaged_marks(self.salt())?;
         if !damaged.is_empty() {
-            // If this fails halfway, a file that syncs would go on writing to has no name.
-            *mark = Some(self.note_failure(self.new_mark())?);
+            // If this fails halfway, a file may have lost its name. The next commit then makes the mark.
+            mark.iter_mut().for_each(Mark::disown);
+            let marked = self.tail.lock().marked;
+            match self.new_mark(marked) {
+                Err(Error::Full) => {}
+                made => *mark = Some(made?),
+            }
         }
         Ok(damaged)
     }

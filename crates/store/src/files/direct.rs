@@ -36,7 +36,7 @@ const THREADS: usize = 2;
 /// A thread ends after so long without work, which is several times the pause between a download's writes.
 const IDLE_TIME: Duration = Duration::from_millis(500);
 
-/// An append waits while the queue has this much. It is enough to outlast the writer's reads and snapshots.
+/// An append waits while the queue has this much. It is enough to outlast the writer's reads.
 const MAX_QUEUED_BYTES: u64 = 32 << 20;
 
 /// The direct appends to one file.

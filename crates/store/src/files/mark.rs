@@ -56,6 +56,15 @@ impl Mark {
         sync_together(&self.files[1..], &mut || Ok(self.files[0].sync()?))
     }
 
+    /// Lets go of its files, which may have been replaced.
+    pub(super) fn disown(&mut self) {
+        self.files.clear();
+    }
+
+    pub(super) fn is_disowned(&self) -> bool {
+        self.files.is_empty()
+    }
+
     pub(super) fn is_unreadable(&self) -> bool {
         self.files.iter().any(|file| file.read_at(&mut [0; FILE_BYTES], 0).is_err())
     }

@@ -77,11 +77,6 @@ impl Index {
         roots.filter(|(_, cell)| *cell != Cell::Empty)
     }
 
-    /// How many trees have pages at any version that is read.
-    pub(crate) fn tree_count(&self) -> usize {
-        self.trees.len()
-    }
-
     /// The first account from `key` on whose storage may have pages at any version that is read.
     pub(crate) fn next_with_pages(&self, key: B256) -> Option<B256> {
         self.order.range(Tree::Storage(key)..).next()?.account()

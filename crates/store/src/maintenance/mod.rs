@@ -30,10 +30,10 @@ pub(crate) struct Maintenance {
     collector: Collector,
     reserve: Reserve,
     recent_flat: RecentFlat,
-    /// What the writer had written at the end of the last step, and the flat size and the head then.
+    /// What the writer had written at the end of the last step, and the flat size and the heads of both logs then.
     written_bytes: u64,
     flat_bytes: u64,
-    head: u32,
+    heads: (u32, u32),
     /// The largest recent write. It fades by a 64th with each.
     large_write_bytes: u64,
     /// Whether the writer is between the pieces of a large block.
@@ -57,7 +57,7 @@ impl Maintenance {
             recent_flat,
             written_bytes: 0,
             flat_bytes: 0,
-            head: log.end().file,
+            heads: (log.end().file, log.index_end().file),
             large_write_bytes: 0,
             writes_large_block: false,
             last_written_index_file: writer.checkpoint().end.file,

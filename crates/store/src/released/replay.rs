@@ -98,7 +98,7 @@ pub(super) fn replay(
         state.damage.push("its repair was interrupted".into());
     }
     if is_rebuilt {
-        state.damage.push(LOST_SNAPSHOT.into());
+        state.damage.insert(0, LOST_SNAPSHOT.into());
     }
     if until.is_none() && folder.open(Name::ReleasedMark)?.is_none() {
         state.damage.push(format!("its file `mark` is missing; writes after {end} may be too"));

@@ -360,9 +360,8 @@ fn the_check_after_a_crash_reads_the_newest_files_and_those_without_parity() {
     let (disk, options) =
         (SimFs::default(), Options { file_bytes: 32 << 20, ..Options::default() });
     let mut store = disk.open_store(options.clone()).unwrap();
-    for file in 0..11 {
-        let codes = (0..32).map(|at| [vec![file; 1 << 20], vec![at]].concat().into());
-        store.write(&Proven::from_codes(codes.collect())).unwrap();
+    for at in 0..11 * 64u16 {
+        store.write(&Proven::from_codes(vec![at.to_le_bytes().repeat(1 << 18).into()])).unwrap();
     }
     store.close().unwrap();
     let files =

@@ -9,7 +9,7 @@ use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
 
 use crate::crashes::is_log;
-use crate::layout::{self, change, commit, commit_block, follow_until_compacted, key, with_code};
+use crate::layout::{self, change, commit, commit_block, key, with_code};
 use crate::world::{self, World, options};
 
 #[test]
@@ -136,7 +136,10 @@ fn with_orphan(code: &Bytes) -> SimFs {
         assert!(store.reader().scrub(|| true).is_err());
         store.mend().unwrap();
     }
-    flip_in(&disk, code);
+    let find = |path: &Path| disk.read(path).windows(code.len()).position(|it| it == &code[..]);
+    let mut logs = disk.files().into_iter().filter(|path| is_log(path));
+    let (at, path) = logs.find_map(|path| Some((find(&path)?, path))).unwrap();
+    disk.flip_bit(&path, at);
     assert!(store.reader().scrub(|| true).is_err());
     store.mend().unwrap();
     store.write(&World::new(0).range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();

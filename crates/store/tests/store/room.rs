@@ -9,7 +9,7 @@ use larkspur_store::{Applied, Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree, verify_range};
 use rayon::prelude::*;
 
-use crate::crashes::{CRASHES, crashed, is_log};
+use crate::crashes::{CRASHES, crashed};
 use crate::layout::{change, commit, key, next_header};
 use crate::world::{self, submit};
 

@@ -154,9 +154,13 @@ fn a_write_that_was_never_committed_does_not_come_back_when_the_next_header_rots
         drop(store);
         let last = disk.index_log_files().pop().unwrap();
         last[..lost_copies].iter().for_each(|path| disk.flip_bit(path, 20));
-        disk.repair_store(large_files()).unwrap();
+        let repair = disk.repair_store(large_files()).unwrap();
         let store = open_checked(&disk).unwrap();
-        assert!(store.head() == Some(world.header()), "copies: {lost_copies}, first: {is_first}");
+        if lost_copies == 2 && store.has_lost_records() {
+            assert_eq!((store.head(), store.base()), (None, Some(world.header())), "{repair}");
+            continue;
+        }
+        assert!(store.head() == Some(world.header()), "{lost_copies}, {is_first}: {repair}");
         assert_eq!(store.root(), peer.root());
     }
 }

@@ -417,7 +417,7 @@ fn an_account_that_is_healed_at_any_step_of_a_collection_has_its_code_or_owes_it
         world::assert_consistent(&store);
         outcomes.insert(store.debts().len());
     }
-    assert!(outcomes.into_iter().eq([0, 1]), "the collection did not race the heal");
+    assert!(outcomes.iter().eq(&[0, 1]), "the collection did not race the heal: {outcomes:?}");
 }
 
 /// A store with so many accounts that marking takes many steps. Deleting the first makes a

@@ -276,8 +276,6 @@ impl Checkpoint {
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use alloy_primitives::U256;
     use larkspur_chain::{AccountChange, AccountState, Block, Header};
     use larkspur_simfs::{SimFs, StoreFile};
@@ -285,7 +283,7 @@ mod tests {
 
     use super::*;
 
-    /// A bit that flips in the store's memory gets to the disk with the next commit or snapshot that has the debt.
+    /// A bit that flips in the store's memory gets to the disk with the next entry of the index log that has the debt.
     #[test]
     fn a_debt_that_is_wrong_in_the_store_itself_is_damage_once_it_is_doubted() {
         let (account, code) = (B256::repeat_byte(1), B256::repeat_byte(2));
@@ -299,17 +297,21 @@ mod tests {
             store
                 .roll_forward(&[Block { accounts, codes: Vec::new() }], Default::default())
                 .unwrap();
-            // This makes the write final, so that the repair saves its debt in a snapshot.
+            // This makes the write final.
             store.reclaim().unwrap();
             Write::of(Change::ReadDebts).run(&mut store).unwrap();
             drop(store);
-            disk.repair_store(Options::default()).unwrap();
-            let path = Path::new("/state/index");
-            let mut file = StoreFile::read(&disk, path);
-            let commit = &mut file.records.last_mut().unwrap().payload;
-            let at = commit.windows(32).position(|it| it == flipped).unwrap();
-            commit[at] ^= 4;
-            file.write(&disk, path);
+            for path in disk.index_log_files().iter().flatten() {
+                let mut file = StoreFile::read(&disk, path);
+                for record in &mut file.records {
+                    // A debt's entry has its account just before its code, and after the entry of that account's page.
+                    if record.payload.windows(32).any(|it| it == code) {
+                        let at = record.payload.windows(32).rposition(|it| it == flipped).unwrap();
+                        record.payload[at] ^= 4;
+                    }
+                }
+                file.write(&disk, path);
+            }
 
             let mut store = disk.open_store(Options::default()).unwrap();
             let doubted = Write::of(Change::ReadDebts).run(&mut store);

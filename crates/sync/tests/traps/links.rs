@@ -10,7 +10,7 @@ use crate::blocks::{follow, left_behind, submit_real};
 use crate::chain::Chain;
 use crate::floor::{date, meet_peer_at};
 use crate::joiner::Joiner;
-use crate::losses::{log_files, lose_the_end_of_the_log};
+use crate::losses::{files_of_both_logs, lose_the_end_of_the_log};
 
 #[test]
 fn a_follower_does_not_go_back_to_an_ancestor_from_the_future_that_becomes_fresh() {
@@ -72,7 +72,7 @@ fn blocks_from_before_a_gap_are_read_and_confirmed_after_a_restart() {
 #[test]
 fn saved_blocks_that_lead_to_the_floor_are_applied_even_if_their_signers_are_no_longer_trusted() {
     let (mut joiner, mut chain) = left_behind();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     joiner.crash();
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     chain.network.trust_period = Some(Duration::from_secs(100));

@@ -21,6 +21,14 @@ pub(crate) fn log_files(disk: &SimFs) -> Vec<PathBuf> {
     disk.files().into_iter().filter(is_log).collect()
 }
 
+pub(crate) fn files_of_both_logs(disk: &SimFs) -> Vec<PathBuf> {
+    [log_files(disk), disk.index_log_files().concat()].concat()
+}
+
+pub(crate) fn lose_the_mark(disk: &SimFs) {
+    disk.files().iter().filter(|it| SimFs::is_mark(it)).for_each(|path| disk.replace(path, None));
+}
+
 pub(crate) fn lose_the_block_log(disk: &SimFs) {
     disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
 }
@@ -81,16 +89,16 @@ fn a_new_block_does_not_make_a_node_drop_the_ranges_that_it_is_fetching_after_da
     joiner.finish(&chain);
 }
 
-/// Removes `mark`, and all files of the log but those `kept`.
+/// Removes the mark, and all files of both logs but those `kept`.
 pub(crate) fn lose_the_end_of_the_log(joiner: &mut Joiner, kept: &[PathBuf]) {
     repair_after(joiner, |disk| {
-        let lost = log_files(disk).into_iter().filter(|path| !kept.contains(path));
+        let lost = files_of_both_logs(disk).into_iter().filter(|path| !kept.contains(path));
         lost.for_each(|path| disk.replace(&path, None));
-        disk.replace(Path::new("/state/mark"), None);
+        lose_the_mark(disk);
     });
 }
 
-/// After the loss of `mark` and of all files of the log but those `kept`, it knows of block `confirmed`.
+/// After the loss of the mark and of all files of both logs but those `kept`, it knows of block `confirmed`.
 fn assert_does_not_go_back(
     joiner: &mut Joiner,
     chain: &mut Chain,
@@ -112,7 +120,7 @@ fn a_block_that_was_confirmed_when_the_node_had_passed_it_is_not_forgotten_with_
         let mut chain = Chain::new();
         let mut joiner = Joiner::synced(&chain, Encoding::Packed);
         joiner.crash();
-        let kept = log_files(&joiner.disk);
+        let kept = files_of_both_logs(&joiner.disk);
         chain.change_every(11);
         follow(&mut joiner, &chain, 1);
         chain.change_every(12);
@@ -131,7 +139,7 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
  {
     let (mut joiner, mut chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     submit_real(&mut joiner, &chain, 1).unwrap();
     joiner.restart(|disk| {
         lose_the_block_log(disk);
@@ -148,7 +156,7 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
 fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_again() {
     let (mut joiner, mut chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     (1..=2).for_each(|number| lose_saved_block(&joiner, &chain.headers[number]));
     assert_does_not_go_back(&mut joiner, &mut chain, &kept, 3);
@@ -169,7 +177,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
 fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
     let (mut joiner, mut chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     (1..=confirmed).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     let winner = chain.sign(Header { timestamp_ms: 100_000, ..*chain.headers[2] });
     for (unix_ms, header) in [(0, chain.headers[2].clone()), (100_000, winner)] {
@@ -214,7 +222,7 @@ fn a_winner_that_was_healed_to_is_not_confirmed_after_a_restart_and_the_next_blo
 fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_number() {
     let (mut joiner, mut chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     let loser = chain.headers[2].clone();
     let winner = chain.sign(Header { timestamp_ms: 100_000, ..*loser });
@@ -298,7 +306,7 @@ fn a_saved_winner_keeps_its_block_when_the_store_leaves_the_loser_again() {
 fn confirmed_blocks_that_are_applied_again_after_damage_are_still_confirmed() {
     let (mut joiner, chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     lose_the_end_of_the_log(&mut joiner, &kept);
     joiner.run(&chain, |_| false, |joiner| joiner.store().head().as_ref() == Some(chain.head()));

@@ -1,5 +1,7 @@
 //! A node with no current peer, whose log has lost its last blocks or whose last handover was not saved.
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use crate::blocks::submit_real;
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
-use crate::losses::{log_files, lose_the_block_log, repair_after, rot_half_of_the_giant};
+use crate::losses::{files_of_both_logs, log_files, lose_the_block_log, lose_the_mark, repair_after, rot_half_of_the_giant};
 
 /// How a node gets to each root.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,12 +28,18 @@ enum By {
     Heal,
 }
 
-/// A node at block `last` that has no peers, and the size of its log's last file at each block.
-fn alone_at(last: usize, by: By) -> (Joiner, Chain, Vec<usize>) {
+/// The size of each file of both logs.
+type Ends = BTreeMap<PathBuf, usize>;
+
+fn end(disk: &SimFs) -> Ends {
+    files_of_both_logs(disk).into_iter().map(|path| (path.clone(), disk.size(&path))).collect()
+}
+
+/// A node at block `last` that has no peers, and where its logs ended at each block.
+fn alone_at(last: usize, by: By) -> (Joiner, Chain, Vec<Ends>) {
     let mut chain = Chain::new();
     chain.offers_blocks = by == By::Block;
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    let end = |disk: &SimFs| disk.size(log_files(disk).last().unwrap());
     let mut ends = vec![end(&joiner.disk)];
     if by == By::Submission {
         (0..2).for_each(|peer| joiner.disconnect(peer));
@@ -53,18 +61,30 @@ fn is_delta(record: &Record) -> bool {
     record.payload[0] == 2
 }
 
-fn zero_the_log_from(disk: &SimFs, start: usize) {
-    let path = log_files(disk).pop().unwrap();
-    let mut bytes = disk.read(&path);
-    bytes[start..].fill(0);
-    disk.replace(&path, Some(bytes));
+fn zero_from(disk: &SimFs, files: Vec<PathBuf>, ends: &Ends) {
+    for path in files {
+        let mut bytes = disk.read(&path);
+        let start = ends.get(&path).copied().unwrap_or(0);
+        if start < bytes.len() {
+            bytes[start..].fill(0);
+            disk.replace(&path, Some(bytes));
+        }
+    }
+}
+
+fn zero_the_log_from(disk: &SimFs, ends: &Ends) {
+    zero_from(disk, files_of_both_logs(disk), ends);
+}
+
+fn zero_the_pages_from(disk: &SimFs, ends: &Ends) {
+    zero_from(disk, log_files(disk), ends);
 }
 
 #[test]
 fn a_follower_whose_log_has_lost_its_end_is_not_synced_at_an_earlier_block() {
     for left in 1..=3 {
         let (mut joiner, mut chain, ends) = alone_at(4, By::Block);
-        repair_after(&mut joiner, |disk| zero_the_log_from(disk, ends[left]));
+        repair_after(&mut joiner, |disk| zero_the_log_from(disk, &ends[left]));
         assert_eq!(joiner.store().base().as_ref(), Some(&chain.headers[left]));
         joiner.disk_stalled = true;
         meet_peer_at(&mut joiner, &mut chain, left as u64);
@@ -74,13 +94,12 @@ fn a_follower_whose_log_has_lost_its_end_is_not_synced_at_an_earlier_block() {
 
 #[test]
 fn either_the_mark_or_the_block_log_keeps_a_node_from_going_back_however_it_got_to_its_root() {
-    let lose_the_mark = |disk: &SimFs| disk.replace("/state/mark".as_ref(), None);
     for by in [By::Submission, By::Block, By::Heal] {
         for lose_a_witness in [lose_the_mark, lose_the_block_log] {
             let (mut joiner, mut chain, ends) = alone_at(3, by);
             joiner.disk_stalled = by != By::Heal;
             repair_after(&mut joiner, |disk| {
-                zero_the_log_from(disk, ends[1]);
+                zero_the_log_from(disk, &ends[1]);
                 lose_a_witness(disk);
             });
             for lagging in [1, 2] {
@@ -103,9 +122,10 @@ fn the_loss_of_a_recent_delta_or_of_all_that_one_block_wrote_is_made_good_withou
     for number in 2..=4 {
         chain.change_every(100 + 17 * number);
         submit_real(&mut joiner, &chain, number).unwrap();
-        ends.push(joiner.disk.size(log_files(&joiner.disk).last().unwrap()));
+        ends.push(end(&joiner.disk));
     }
     let (sound, path) = (joiner.disk.copy(), &log_files(&joiner.disk).pop().unwrap());
+    let ends = Vec::from_iter(ends.iter().map(|ends| ends[path]));
     let is_recent_delta = |it: &Record| it.at.start >= ends[0] && is_delta(it);
     let deltas = StoreFile::read(&sound, path).records.into_iter().filter(is_recent_delta);
     for lost in deltas.map(|it| it.at).step_by(5).chain([ends[1]..ends[2], ends[2]..ends[3]]) {
@@ -143,19 +163,23 @@ fn a_delta_that_rots_in_a_validators_open_store_is_made_good_whenever_the_power_
 
 #[test]
 fn more_lost_blocks_than_the_window_has_are_applied_again() {
+    for zero in [zero_the_log_from, zero_the_pages_from] {
     let (mut joiner, chain, ends) = alone_at(20, By::Submission);
     Arc::make_mut(&mut joiner.config.network).retained_roots = 8;
-    repair_after(&mut joiner, |disk| zero_the_log_from(disk, ends[1]));
+    repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
     joiner.finish(&chain);
+    }
 }
 
 #[test]
 fn blocks_that_the_log_has_lost_are_applied_again_and_passed_on_without_any_peer() {
     for by in [By::Submission, By::Block] {
+        for zero in [zero_the_log_from, zero_the_pages_from] {
         let (mut joiner, chain, ends) = alone_at(4, by);
-        repair_after(&mut joiner, |disk| zero_the_log_from(disk, ends[1]));
+        repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
         joiner.finish(&chain);
         assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
+        }
     }
 }
 

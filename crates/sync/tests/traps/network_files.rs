@@ -14,7 +14,7 @@ use crate::blocks::{in_small_heal, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
-use crate::losses::{log_files, lose_saved_block, lose_the_end_of_the_log};
+use crate::losses::{files_of_both_logs, lose_saved_block, lose_the_end_of_the_log};
 use crate::lost_blocks::blocks_sent;
 
 fn new_key() -> SecretKey {
@@ -250,7 +250,7 @@ fn a_restarted_network_goes_on_though_its_validators_clocks_are_behind_its_files
 fn the_first_block_of_a_restart_is_saved_though_later_numbers_were_confirmed_and_lost_before() {
     let (mut joiner, chain) = left_behind();
     joiner.crash();
-    let kept = log_files(&joiner.disk);
+    let kept = files_of_both_logs(&joiner.disk);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     lose_the_end_of_the_log(&mut joiner, &kept);
     let network = restarted_at(&chain, 0);
@@ -287,7 +287,7 @@ fn so_does_damage_that_brings_back_one_with_more_handovers_and_later_dates() {
 }
 
 fn restart_the_network_and_lose_the_new_chain(mut joiner: Joiner, mut chain: Chain) {
-    let (network, kept) = (restarted_at(&chain, 0), log_files(&joiner.disk));
+    let (network, kept) = (restarted_at(&chain, 0), files_of_both_logs(&joiner.disk));
     let given_up = joiner.store().base();
     chain.headers.pop();
     for number in 1..=3 {

@@ -1,4 +1,4 @@
-//! The store's files: the log, the snapshot and the mark, edited and then given valid checksums.
+//! The store's files: the log, the index log and the mark, edited and then given valid checksums.
 //!
 //! Opening, reading and auditing them, and planning a block, end in an answer or in an error, and never in a panic.
 //! Whatever is damaged can be repaired, and the store then takes a block.
@@ -28,7 +28,7 @@ enum Forgery {
         record: u16,
         edits: Vec<Edit>,
     },
-    /// Adds an edited copy of a record to the last write of the log, or to the snapshot.
+    /// Adds an edited copy of a record to the last write of the log, or to its own file.
     Replayed {
         record: u16,
         edits: Vec<Edit>,
@@ -85,7 +85,7 @@ static SOUND: LazyLock<[SimFs; 2]> = LazyLock::new(|| {
         let header = Header { number: round.into(), root, ..Header::default() };
         store.declare(TrustedHeader::vouched(header, key(round))).unwrap();
     }
-    assert!(disk.files().contains(&"/state/index".into()));
+    assert!(!disk.index_log_files().is_empty());
     let whole = disk.copy();
     let mut owing = block(9, 13);
     owing.accounts[0].state.iter_mut().for_each(|state| state.code_hash = B256::ZERO);
@@ -95,9 +95,9 @@ static SOUND: LazyLock<[SimFs; 2]> = LazyLock::new(|| {
 
 fn forge(sound: &SimFs, forgeries: &[(u8, Forgery)]) -> SimFs {
     let (disk, mut paths) = (sound.copy(), sound.files());
-    paths.retain(|path| !path.ends_with("reserve"));
+    paths.retain(|path| !path.ends_with("reserve") && path.extension().is_none_or(|it| it != "b"));
     let mut files = Vec::from_iter(paths.iter().map(|path| Some(StoreFile::read(sound, path))));
-    let is_log = |path: &PathBuf| path.extension().is_some();
+    let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == "log");
     let last_log = paths.iter().rposition(is_log).unwrap();
     for (which, forgery) in forgeries.iter().take(4) {
         let which = usize::from(*which) % files.len();
@@ -130,9 +130,11 @@ fn forge(sound: &SimFs, forgeries: &[(u8, Forgery)]) -> SimFs {
         }
     }
     for (file, path) in files.iter().zip(&paths) {
-        match file {
-            Some(file) => file.write(&disk, path),
-            None => disk.replace(path, None),
+        for path in [Some(path.clone()), SimFs::other_copy(path)].iter().flatten() {
+            match file {
+                Some(file) => file.write(&disk, path),
+                None => disk.replace(path, None),
+            }
         }
     }
     disk

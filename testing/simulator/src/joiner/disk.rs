@@ -34,7 +34,8 @@ fn with_parity_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
 /// Whether a power cut would lose no write of the store.
 pub(super) fn is_durable(disk: &SimFs) -> bool {
     let is_log = |path: &PathBuf| path.extension().is_some_and(|kind| kind == "log");
-    !disk.unsynced_files().iter().any(|path| path.starts_with(SimFs::STORE) && is_log(path))
+    let is_written = |path: &PathBuf| is_log(path) || SimFs::other_copy(path).is_some();
+    !disk.unsynced_files().iter().any(|path| path.starts_with(SimFs::STORE) && is_written(path))
 }
 
 /// The bound on the store's folder, for so many `states` that have had at most `flat_bytes` each.

@@ -1,8 +1,9 @@
 //! What is wrong with a joiner's machine, and until when.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use larkspur_simfs::SimFs;
 use larkspur_simfs::Survives;
 use larkspur_store::Error;
 
@@ -29,8 +30,9 @@ pub(super) struct ActiveFaults {
     /// One may lie in a record that only the next opening reads, so this is never taken back.
     has_bad_sectors: bool,
     rot: Rot,
-    /// Whether damage has ever struck another file than the mark and the snapshot.
+    /// Whether damage has ever struck anything but the mark, and one copy of each file of the index log.
     has_harmed_data: bool,
+    harmed_files: Vec<PathBuf>,
 }
 
 /// Whether a disk may have rotten records, and by when a node must have found them.
@@ -90,10 +92,12 @@ impl ActiveFaults {
     }
 
     pub(super) fn on_harmed(&mut self, file: &Path) {
-        self.has_harmed_data |= !file.ends_with("mark") && !file.ends_with("index");
+        let has_copy = SimFs::other_copy(file).is_some_and(|it| !self.harmed_files.contains(&it));
+        self.has_harmed_data |= !SimFs::is_mark(file) && !has_copy;
+        self.harmed_files.push(file.into());
     }
 
-    /// Whether damage may cost it a root that it has held. That to the mark or the snapshot may not.
+    /// Whether damage may cost it a root that it has held. That to the mark or to one copy of the index log may not.
     pub(super) fn may_lose_roots(&self) -> bool {
         self.has_harmed_data && !self.is_sound()
     }

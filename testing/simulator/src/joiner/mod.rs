@@ -395,7 +395,6 @@ impl Joiner {
     ) -> Verdict {
         let now = env.time.now();
         let (synced, is_sound) = (self.synced(now), self.active_faults.is_sound());
-        let is_full = self.active_faults.is_full(now) || self.active_faults.is_nearly_full(now);
         if let Some(process) = &self.process
             && let Some(store) = process.store().filter(|_| env.setup.timed.is_none())
         {
@@ -407,7 +406,6 @@ impl Joiner {
                     known: process.engine().chain(),
                     is_sound,
                     may_lose_roots: self.active_faults.may_lose_roots(),
-                    is_full,
                     given_up: &self.operator.given_up,
                     has_confirmed: self.validator.has_confirmed(),
                     synced,
@@ -566,8 +564,10 @@ impl Joiner {
         }
         // Any other loss shows in a repair. Without its mark a store cannot know what files it had.
         let has = |name| files.iter().any(|file| file.ends_with(name));
-        let has_log = files.iter().any(|file| file.extension().is_some_and(|it| it == "log"));
-        if files.iter().any(|file| SimFs::is_block_log(file)) || (has("mark") && has_log) {
+        let has_log = files.iter().any(|file| SimFs::is_index_log(file));
+        if files.iter().any(|file| SimFs::is_block_log(file))
+            || (has("mark.a") && has("mark.b") && has_log)
+        {
             self.refetch.on_data_destroyed();
         }
     }

@@ -30,8 +30,6 @@ pub(super) struct Subject<'a> {
     pub(super) is_sound: bool,
     /// Whether such rot may cost it a root that it has held.
     pub(super) may_lose_roots: bool,
-    /// Whether its disk has little or no room.
-    pub(super) is_full: bool,
     /// The blocks that its operator has last given up.
     pub(super) given_up: &'a [B256],
     /// Whether it has confirmed any block to a validator.
@@ -50,8 +48,6 @@ pub(super) struct Watch {
     was_complete: bool,
     /// The last root that it has held, unless a fault has destroyed data since.
     confirmed: Option<TrustedHeader>,
-    /// Whether it opened on a full disk, and has held no new root since.
-    may_be_at_mark: bool,
     /// How many writes have healed the store while it held a root.
     writes_in_heals: u64,
     pub(super) overdraft: Overdraft,
@@ -74,7 +70,6 @@ impl Watch {
         (self.durable_bytes, self.undurable_since) = (store.stored_bytes(), None);
         self.latest = store.reader().latest().map(|(header, _)| header);
         self.was_complete = store.head().is_some();
-        self.may_be_at_mark = it.is_full;
         self.overdraft.observe(store, false);
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
@@ -118,11 +113,7 @@ impl Watch {
 
     /// Promise 1: the newest root that it holds is on its disk.
     fn is_stored(&self, it: &Subject<'_>, held: &TrustedHeader, env: &Env<'_>) -> Verdict {
-        if self.may_be_at_mark {
-            promises::is_stored_at_mark(it.disk, &env.setup.store, held, env.chain)
-        } else {
-            promises::is_stored(it.disk, &env.setup.store, held.root, env.chain)
-        }
+        promises::is_stored(it.disk, &env.setup.store, held.root, env.chain)
     }
 
     /// Promise 3, in time. Its checkpoints have gone through since `healthy_since`.
@@ -168,7 +159,6 @@ impl Watch {
 
         let latest = store.reader().latest().map(|(header, _)| header);
         let before = std::mem::replace(&mut self.latest, latest.clone());
-        self.may_be_at_mark &= before == latest;
         let was_complete = std::mem::replace(&mut self.was_complete, store.head().is_some());
         if has_written && is_sound && env.time.rng().random_ratio(1, 64) {
             promises::is_consistent(store, env.chain)?;

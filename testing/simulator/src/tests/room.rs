@@ -32,9 +32,9 @@ fn known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit(
     assert!(failures.is_empty(), "{} folders pass their limit", failures.len());
 }
 
-/// Unlike the other two, these have few enough pages for two snapshots to fit beside them.
+/// Unlike the other two, these have few enough pages for the index log to fit beside them.
 #[test]
-fn folders_that_have_room_for_their_snapshots_keep_within_their_limit() {
+fn folders_that_have_room_for_their_index_keep_within_their_limit() {
     let seeds = [403_799_912, 403_806_786, 510_000_582, 620_006_464];
     assert_eq!(failures(&seeds, 4, 0), [""; 0]);
 }

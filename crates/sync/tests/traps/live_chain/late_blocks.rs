@@ -9,7 +9,7 @@ use super::{Live, SECOND, WINDOW, back_after, bury, honest, is_synced, last, tou
 use crate::blocks::submit_real;
 use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed};
 use crate::joiner::{Exchange, Joiner, TURN};
-use crate::losses::{log_files, lose_the_end_of_the_log};
+use crate::losses::{files_of_both_logs, lose_the_end_of_the_log};
 
 /// A node comes back after 40 roots. Its eight honest peers hold all 128 roots, and no blocks.
 /// Returns how long it takes to be synced.
@@ -288,7 +288,7 @@ fn a_try_to_get_ahead_of_slow_blocks_does_not_end_before_a_confirmed_block() {
     live.wait(2);
     live.disconnect_all();
     live.joiner.crash();
-    let (kept, base) = (log_files(&live.joiner.disk), live.joiner.store().base().unwrap().number);
+    let (kept, base) = (files_of_both_logs(&live.joiner.disk), live.joiner.store().base().unwrap().number);
     live.connect(0, honest());
     live.wait(41);
     live.disconnect_all();

@@ -294,7 +294,9 @@ fn random_damage_on_every_node_is_mended_through_a_lost_index_and_another_outage
                 lose(disk, |it, _| is_under(it, STORAGE, &bytes[6..]));
             });
             if rng.random() {
-                damage(node, |disk| disk.replace("/state/index".as_ref(), None));
+                damage(node, |disk| {
+                    disk.index_log_files().iter().for_each(|[first, _]| disk.replace(first, None));
+                });
             }
         }
         let mut group = Group::new(nodes);
