@@ -59,15 +59,16 @@ pub fn clone_store_by(
     let paths = from.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
     let is_log = |path: &&PathBuf| path.extension().is_some_and(|ending| ending == "log");
     let last_log = paths.iter().filter(is_log).max();
-    let index_file = |path: &PathBuf| {
-        path.file_stem()?.to_str()?.strip_prefix("index.")?.parse::<u32>().ok()
-    };
+    let index_file =
+        |path: &PathBuf| path.file_stem()?.to_str()?.strip_prefix("index.")?.parse::<u32>().ok();
     let last_index_file = paths.iter().filter_map(index_file).max();
     for from in paths.iter().filter(|path| !path.ends_with("reserve")) {
         let to = to.join(from.file_name().unwrap_or_default());
         if from.is_dir() {
             clone_store_by(from, &to, copy)?;
-        } else if index_file(from).is_some_and(|file| Some(file) != last_index_file) || (is_log(&from) && Some(from) != last_log) {
+        } else if index_file(from).is_some_and(|file| Some(file) != last_index_file)
+            || (is_log(&from) && Some(from) != last_log)
+        {
             fs::hard_link(from, to)?;
         } else {
             copy(from, &to)?;

@@ -147,7 +147,9 @@ fn a_follower_that_damage_has_set_back_is_neither_exported_nor_backed_up() {
     for name in ["00000002.log", "index.00000002.a", "index.00000002.b"] {
         fs::remove_file(state.join(name)).unwrap();
     }
-    for (path, bytes) in earlier.iter().filter(|(path, _)| path.file_stem() == Some("mark".as_ref())) {
+    for (path, bytes) in
+        earlier.iter().filter(|(path, _)| path.file_stem() == Some("mark".as_ref()))
+    {
         fs::write(state.join(path), bytes).unwrap();
     }
     for line in ["export --datadir data", "backup --datadir data --to copy"] {

@@ -112,6 +112,12 @@ impl Log {
         self.tail.lock().written.index
     }
 
+    /// How far it is durable. After a rollback the next opening reads past the checkpoint from which this one goes on.
+    pub(crate) fn durable_index_end(&self) -> LogPosition {
+        let tail = self.tail.lock();
+        tail.durable.index.max(tail.marked)
+    }
+
     /// The number of the file of the index log that the next append goes to. That is a new one if the last has `file_bytes`.
     pub(crate) fn index_file_for(&self, file_bytes: u64) -> Result<u32> {
         let Tail { index_head, written, marked, .. } = self.healthy_tail()?;

@@ -72,8 +72,9 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
         CompactionMode::NearBound => frees_enough(file, URGENT_COST),
         CompactionMode::DiskShort { free_bytes } => {
             // A file that cannot be moved whole would use up the room and free none.
-            let fits =
-                options.with_parity(file.live_bytes + file.live_bytes / ROUTINE_COST) <= free_bytes;
+            let fits = options.with_parity(file.live_bytes + file.live_bytes / ROUTINE_COST)
+                + writer.index_bytes_of_moving(file.live_bytes)
+                <= free_bytes;
             !file.is_shared && fits && frees_enough(file, URGENT_COST)
         }
     };

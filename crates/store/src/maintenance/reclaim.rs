@@ -133,7 +133,8 @@ impl Maintenance {
             let free_bytes = limit_bytes.saturating_sub(own_bytes(writer));
             let has_compacted =
                 self.compact(writer, bytes, CompactionMode::DiskShort { free_bytes })?;
-            let may_clean = limit_bytes.saturating_sub(own_bytes(writer)) >= writer.cleaning_bytes();
+            let may_clean =
+                limit_bytes.saturating_sub(own_bytes(writer)) >= writer.cleaning_bytes();
             if !(may_clean && self.clean_index_log(writer, true)?) && !has_compacted {
                 break;
             }

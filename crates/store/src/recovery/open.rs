@@ -117,13 +117,15 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
     let state = load(&log, first)?;
     let torn = Torn {
         bytes: survey.bytes_after(newest.checkpoint.pages_end, newest.checkpoint.end)?,
-        mark: newest.marks.is_lost() && !survey.files.is_empty(),
+        mark: newest.marks.is_lost()
+            && (!survey.files.is_empty() || newest.checkpoint.end.file > 0),
     };
     drop(survey);
     let mut has_unmarked_writes = false;
     if !options.read_only {
         remove_leftovers(&log)?;
-        match log.make_mark() {
+        // An opening that fails must not have replaced a lost mark, or the next would not report that loss.
+        match if torn.mark { Ok(()) } else { log.make_mark() } {
             Err(Error::Full) => has_unmarked_writes = !newest.marks.agree_on(newest.checkpoint.end),
             made => {
                 made?;

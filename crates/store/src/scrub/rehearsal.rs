@@ -10,7 +10,7 @@ use crate::files::{Log, LogPosition, Name, Side};
 /// Returns the names of the files in which it has found damage. It stops when `go_on` returns false.
 pub(crate) fn rehearse_opening(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Vec<String>> {
     let mut damaged = log.mend_mark()?;
-    let durable = log.durable().index;
+    let durable = log.durable_index_end();
     // The rounds that have been read and not yet paused for.
     let mut bytes = 0;
     'files: for (file, offset) in log.index_files() {

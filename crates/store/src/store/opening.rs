@@ -93,6 +93,9 @@ impl Store {
         self.hold_head();
         self.refill_header_log();
         self.publish_disk_use();
+        if self.torn.mark {
+            self.if_there_is_room(|store| store.log().make_mark())?;
+        }
         Ok(())
     }
 

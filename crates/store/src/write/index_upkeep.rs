@@ -1,6 +1,9 @@
 //! Keeping the index log short and sound: cleaning it, mending its copies, and removing the files that nothing needs.
 
+use alloy_rlp::Encodable;
+
 use super::writer::Writer;
+use crate::files::{HEADER_BYTES, record_bytes};
 use crate::index_log::{Counts, Entries, IndexLog, Live};
 use crate::{Error, Result};
 
@@ -27,6 +30,13 @@ impl Writer {
     /// The size at which a file of it is ended.
     pub(crate) fn index_file_bytes(&self) -> u64 {
         IndexLog::file_bytes(self.options(), self.index_weight(), self.meta())
+    }
+
+    /// About how much it grows by when records of `bytes` are moved.
+    pub(crate) fn index_bytes_of_moving(&self, bytes: u64) -> u64 {
+        let share = bytes as f64 / self.space().live_bytes().max(1) as f64;
+        let manifest_bytes = record_bytes(self.manifest.length()) + u64::from(HEADER_BYTES);
+        2 * ((share * self.index_weight() as f64) as u64 + 2 * manifest_bytes)
     }
 
     /// The room that a cleaning takes before it frees any.

@@ -361,7 +361,8 @@ fn the_check_after_a_crash_reads_the_newest_files_and_those_without_parity() {
         (SimFs::default(), Options { file_bytes: 32 << 20, ..Options::default() });
     let mut store = disk.open_store(options.clone()).unwrap();
     for at in 0..11 * 64u16 {
-        store.write(&Proven::from_codes(vec![at.to_le_bytes().repeat(1 << 18).into()])).unwrap();
+        let codes = (0..16).map(|code| (at * 16 + code).to_le_bytes().repeat(1 << 14).into());
+        store.write(&Proven::from_codes(codes.collect())).unwrap();
     }
     store.close().unwrap();
     let files =
@@ -369,8 +370,8 @@ fn the_check_after_a_crash_reads_the_newest_files_and_those_without_parity() {
     let check = |harm: &dyn Fn(&SimFs)| {
         let disk = disk.copy();
         harm(&disk);
-        let checked =
-            disk.open_store(options.clone()).unwrap().reader().check_newest_files(|| true);
+        let store = disk.open_store(options.clone()).unwrap();
+        let checked = store.reader().check_newest_files(|| true);
         (checked, disk.traffic().read_bytes)
     };
     let zero =

@@ -410,7 +410,8 @@ fn an_account_that_is_healed_at_any_step_of_a_collection_has_its_code_or_owes_it
     let mut outcomes = std::collections::BTreeSet::new();
     for steps in 0..40 {
         let mut store = start.copy().open_store(options.clone()).unwrap();
-        store.write(&heal(B256::repeat_byte(0xff))).unwrap();
+        // The second write costs the held root.
+        (0..2).for_each(|_| drop(store.write(&heal(B256::repeat_byte(0xff))).unwrap()));
         (0..steps).for_each(|_| drop(store.maintain()));
         store.write(&heal(B256::ZERO)).unwrap();
         while store.maintain().unwrap() {}

@@ -18,7 +18,10 @@ use crate::blocks::submit_real;
 use crate::chain::Chain;
 use crate::floor::meet_peer_at;
 use crate::joiner::{Joiner, options};
-use crate::losses::{files_of_both_logs, log_files, lose_the_block_log, lose_the_mark, repair_after, rot_half_of_the_giant};
+use crate::losses::{
+    files_of_both_logs, log_files, lose_the_block_log, lose_the_mark, repair_after,
+    rot_half_of_the_giant,
+};
 
 /// How a node gets to each root.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -164,10 +167,10 @@ fn a_delta_that_rots_in_a_validators_open_store_is_made_good_whenever_the_power_
 #[test]
 fn more_lost_blocks_than_the_window_has_are_applied_again() {
     for zero in [zero_the_log_from, zero_the_pages_from] {
-    let (mut joiner, chain, ends) = alone_at(20, By::Submission);
-    Arc::make_mut(&mut joiner.config.network).retained_roots = 8;
-    repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
-    joiner.finish(&chain);
+        let (mut joiner, chain, ends) = alone_at(20, By::Submission);
+        Arc::make_mut(&mut joiner.config.network).retained_roots = 8;
+        repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
+        joiner.finish(&chain);
     }
 }
 
@@ -175,10 +178,10 @@ fn more_lost_blocks_than_the_window_has_are_applied_again() {
 fn blocks_that_the_log_has_lost_are_applied_again_and_passed_on_without_any_peer() {
     for by in [By::Submission, By::Block] {
         for zero in [zero_the_log_from, zero_the_pages_from] {
-        let (mut joiner, chain, ends) = alone_at(4, by);
-        repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
-        joiner.finish(&chain);
-        assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
+            let (mut joiner, chain, ends) = alone_at(4, by);
+            repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
+            joiner.finish(&chain);
+            assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
         }
     }
 }

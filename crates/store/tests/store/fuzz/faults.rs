@@ -97,6 +97,22 @@ impl Life {
         self.disk.files().into_iter().filter(is_ours).collect()
     }
 
+    /// Does as a repair asks that has refused to go on. That is right only if both copies of a file are harmed.
+    pub(super) fn delete_index_files_named_in(&self, refusal: &str) {
+        let disk = &self.disk;
+        let mut named = disk.index_log_files();
+        named.retain(|[first, _]| refusal.contains(first.file_name().unwrap().to_str().unwrap()));
+        assert!(!named.is_empty(), "{refusal}");
+        for copies in named {
+            let bytes = |path: &PathBuf| disk.files().contains(path).then(|| disk.read(path));
+            let unreadable =
+                copies.iter().filter(|it| bytes(it).is_some() && !disk.is_readable(it)).count();
+            let differ = bytes(&copies[0]) != bytes(&copies[1]);
+            assert!(unreadable == 2 || (unreadable == 1 && differ), "{refusal}");
+            copies.iter().for_each(|path| disk.replace(path, None));
+        }
+    }
+
     fn harm(&mut self, harm: Harm) {
         let (files, disk) = (self.files(), &self.disk);
         let Some(path) = files.choose(&mut self.rng) else { return };

@@ -111,7 +111,9 @@ impl Life {
         if is_repaired {
             drop(opened);
             self.meet_outage(|disk| disk.repair_store(options.clone()));
-            self.disk.repair_store(options.clone()).unwrap();
+            while let Err(refusal) = self.disk.repair_store(options.clone()) {
+                self.delete_index_files_named_in(&refusal.to_string());
+            }
             opened = open(&self.disk);
         }
         let store = opened.unwrap();

@@ -288,7 +288,8 @@ fn a_try_to_get_ahead_of_slow_blocks_does_not_end_before_a_confirmed_block() {
     live.wait(2);
     live.disconnect_all();
     live.joiner.crash();
-    let (kept, base) = (files_of_both_logs(&live.joiner.disk), live.joiner.store().base().unwrap().number);
+    let (kept, base) =
+        (files_of_both_logs(&live.joiner.disk), live.joiner.store().base().unwrap().number);
     live.connect(0, honest());
     live.wait(41);
     live.disconnect_all();
