@@ -10,7 +10,7 @@ use larkspur_trie::{Path, Subtree};
 use super::hashes::{PageHashes, Section};
 use crate::Options;
 
-/// What any page takes: its heading, and its part of the snapshot and the reserve.
+/// What any page takes: its heading, and its part of the index log and the reserve.
 const PAGE_BYTES: usize = 300;
 
 /// What a small subtree takes beside its path: its hash, and three lengths.
@@ -105,8 +105,8 @@ impl Options {
         bytes < self.page_bytes as u64 / if depth > HASHED_DEPTH { 8 } else { 32 }
     }
 
-    /// The average size below which the pages of a branch become one: 1.5 KiB. With its delta, a second
-    /// snapshot and the garbage that waits for that, a page can take nearly half as much beside its leaves.
+    /// The average size below which the pages of a branch become one: 1.5 KiB. With its delta, its
+    /// entries in the index log and their garbage, a page can take nearly half as much beside its leaves.
     pub(crate) fn least_page_bytes(&self) -> u64 {
         self.page_bytes as u64 * 3 / 64
     }
