@@ -1,4 +1,4 @@
-//! One bad sector in a file of the log, in a snapshot or in their parity costs nothing, and recovery never hears of it.
+//! One bad sector in a file of the log, in its parity, in the index log or in the mark costs nothing, and recovery never hears of it.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -114,10 +114,17 @@ fn a_running_store_writes_any_bad_sector_back_and_keeps_its_held_roots() {
         let harm = SectorHarm::ALL[case % 3];
         in_case(format_args!("{path:?}, {at:?}, {harm:?}"), || {
             disk.harm_sector(path, at.clone(), harm);
+            if SimFs::other_copy(path).is_some() {
+                let name = path.file_name().unwrap().to_str().unwrap();
+                assert_eq!(validator.store.reader().rehearse_opening(|| true).unwrap(), [name]);
+                validator.store.maintain().unwrap();
+            }
             scrub(&validator.store);
             assert_eq!(validator.store.reader().held(), held);
             assert_all_has_parity(&validator.store);
-            assert!(SimFs::is_parity(path) || (disk.read(path) == sound && disk.is_readable(path)));
+            // A new mark has the newest position in all its copies.
+            let is_as_before = disk.read(path) == sound || SimFs::is_mark(path);
+            assert!(SimFs::is_parity(path) || (is_as_before && disk.is_readable(path)));
             validator.confirm(World::block);
             validator.assert_has_confirmed_root(&validator.store);
         });
@@ -283,7 +290,7 @@ fn files_that_have_lost_their_parity_are_named_and_get_it_again_wherever_that_cr
     let validator = aged(0);
     let disk = validator.disk.copy();
     let store = disk.open_store(options()).unwrap();
-    let protected = Vec::from_iter(disk.files().into_iter().filter(|path| is_protected(path)));
+    let protected = Vec::from_iter(disk.files().into_iter().filter(|path| is_log(path)));
     protected.iter().for_each(|path| disk.lose_parity(path));
     assert_eq!(store.reader().files_without_parity().unwrap().len(), protected.len());
 
@@ -342,7 +349,7 @@ fn no_parity_outlasts_its_file_and_an_ended_file_has_one_parity_file() {
     let validator = aged(0);
     validator.store.close().unwrap();
     let disk = &validator.disk;
-    let protected = disk.files().into_iter().filter(|path| is_protected(path));
+    let protected = disk.files().into_iter().filter(|path| is_log(path));
     let expected = Vec::from_iter(protected.map(|path| path.with_added_extension("parity")));
     assert_eq!(
         Vec::from_iter(
