@@ -97,6 +97,11 @@ impl ActiveFaults {
         self.harmed_files.push(file.into());
     }
 
+    /// Whether its data has ever been damaged, or a call to its disk has failed.
+    pub(super) fn was_harmed(&self) -> bool {
+        self.has_harmed_data || self.has_had_io_errors
+    }
+
     /// Whether damage may cost it a root that it has held. That to the mark or to one copy of the index log may not.
     pub(super) fn may_lose_roots(&self) -> bool {
         self.has_harmed_data && !self.is_sound()
