@@ -1,6 +1,6 @@
 //! A node whose store has lost records, or the end of its log.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use larkspur_chain::Header;
 use larkspur_simfs::{Holds, SimFs, StoreFile, Survives};
