@@ -28,7 +28,7 @@ use crate::{Options, Result};
 const FILES: u64 = 32;
 
 /// Each cleaning ends in a manifest, which is garbage at once. So a file has room for this many.
-const MANIFESTS_PER_FILE: u64 = 16;
+const MANIFESTS_PER_FILE: u64 = 8;
 
 /// Pages or codes that are listed at a time, when all are written again.
 const LISTED_TOGETHER: usize = 1024;

@@ -85,9 +85,8 @@ impl Maintenance {
         }
         let mut has_freed_head = false;
         while let Some(mode) = wanted(self, writer) {
-            if self.compact(writer, step_bytes(writer), mode)?
-                || self.clean_index_log(writer, true)?
-            {
+            let has_compacted = self.compact(writer, step_bytes(writer), mode)?;
+            if self.clean_index_log(writer, true)? || has_compacted {
                 continue;
             }
             if has_freed_head || !free_head(writer)? {

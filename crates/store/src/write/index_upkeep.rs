@@ -59,7 +59,7 @@ impl Writer {
         let allowed = if is_short && self.kept().is_none() {
             live / 8 + file_bytes / 2
         } else {
-            live + 4 * file_bytes
+            live + 2 * file_bytes
         };
         self.index_log.weight() > live + allowed
     }

@@ -214,7 +214,7 @@ fn the_loss_of_both_copies_of_any_record_or_file_is_reported_and_a_peer_makes_up
 
 #[test]
 fn the_repair_of_a_record_that_both_copies_have_lost_may_crash_at_any_call() {
-    let (_, sound) = followed();
+    let sound = without_unsynced(&followed().1);
     let all = records(&sound);
     [0, all.len() / 2, all.len() - 1].par_iter().for_each(|at| {
         let (copies, record) = &all[*at];

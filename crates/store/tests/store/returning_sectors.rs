@@ -361,10 +361,14 @@ fn live_through(disk: &SimFs, options: &Options) {
 #[test]
 fn the_root_comes_back_whichever_files_were_away_together_over_several_starts() {
     let (validator, _) = restored();
-    let files = validator.disk.files();
-    (1..1u32 << files.len()).into_par_iter().for_each(|choice| {
+    let mut files = validator.disk.files();
+    files.retain(|path| path.extension() != Some("b".as_ref()));
+    // The highest bit says whether the second copies go with the first.
+    (1..2u32 << files.len()).into_par_iter().for_each(|choice| {
         let away = files.iter().enumerate().filter(|(at, _)| choice & 1 << at != 0);
-        let away = Vec::from_iter(away.map(|(_, path)| path));
+        let second = |path: &Path| SimFs::other_copy(path).filter(|_| choice >> files.len() != 0);
+        let away = away.flat_map(|(_, path)| [Some(path.clone()), second(path)]);
+        let away = Vec::from_iter(away.flatten());
         in_case(format_args!("{away:?}"), || {
             let disk = validator.disk.copy();
             away.iter().for_each(|path| disk.make_unreadable(path, 0..usize::MAX));

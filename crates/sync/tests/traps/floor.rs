@@ -13,7 +13,7 @@ use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
-use crate::losses::{lose_saved_block, lose_the_block_log};
+use crate::losses::{lose_saved_block, lose_the_block_log, rot_half_of_the_giant};
 use crate::votes::submit_among;
 
 /// Long enough for any heal here.
@@ -319,10 +319,8 @@ fn a_node_in_a_heal_does_not_give_up_its_block_for_another_root_that_it_only_hea
 fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_heard_of_first() {
     let (mut joiner, mut chain, _) = beside_a_loser(1);
     joiner.disconnect(5);
-    let is_damaged = (0..PLACES).any(|place| {
-        joiner.repair_after(|disk| rot(disk, place));
-        joiner.store().has_lost_records()
-    });
+    joiner.repair_after(rot_half_of_the_giant);
+    let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_keeps(&joiner, &chain.headers[1]);
@@ -333,10 +331,8 @@ fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_hear
 fn damaged_beside_a_loser() -> (Joiner, Chain, TrustedHeader) {
     let (mut joiner, chain, loser) = beside_a_loser(2);
     joiner.disconnect(5);
-    let is_damaged = (0..PLACES).any(|place| {
-        joiner.repair_after(|disk| rot(disk, place));
-        joiner.store().has_lost_records()
-    });
+    joiner.repair_after(rot_half_of_the_giant);
+    let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
     (joiner, chain, loser)
 }
@@ -366,10 +362,8 @@ fn damaged_and_served_after_its_blocks() -> (Joiner, Chain) {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[100_000; 4]);
     (joiner.unix_ms, chain.offers_blocks) = (100_000, true);
-    let is_damaged = (0..PLACES).any(|place| {
-        joiner.repair_after(|disk| rot(disk, place));
-        joiner.store().has_lost_records()
-    });
+    joiner.repair_after(rot_half_of_the_giant);
+    let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged);
     let last = chain.headers.pop().unwrap();
     joiner.connect_quietly(5);
@@ -517,9 +511,7 @@ fn a_confirmed_block_whose_write_is_lost_to_damage_is_applied_again() {
     let header = chain.sign(chain.headers[0].child(0, chain.headers[0].root, &chain.blocks[1]));
     submit(&mut joiner, &chain, header.clone()).unwrap();
     joiner.restart(|disk| {
-        let mut logs = disk.files();
-        logs.retain(|file| file.extension().is_some_and(|kind| kind == "log"));
-        disk.replace(logs.last().unwrap(), None);
+        disk.index_log_files().pop().unwrap().iter().for_each(|copy| disk.replace(copy, None));
         disk.repair_store(options()).unwrap();
         disk.open_store(options()).unwrap()
     });

@@ -10,7 +10,9 @@ use crate::going_back::{
     LATER_MS, assert_halts_at, at_block, connect_at_head, sign_a_second_chain,
 };
 use crate::joiner::{Joiner, options};
-use crate::losses::{files_of_both_logs, lose_saved_block, lose_the_block_log, lose_the_end_of_the_log};
+use crate::losses::{
+    files_of_both_logs, lose_saved_block, lose_the_block_log, lose_the_end_of_the_log,
+};
 
 #[test]
 fn a_flag_that_was_left_in_a_unit_gives_up_no_block_of_the_new_chain_when_the_block_log_is_lost() {
