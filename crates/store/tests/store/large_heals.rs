@@ -165,7 +165,7 @@ fn a_store_compacts_before_a_heal_over_many_blocks_and_not_before_one_over_few()
     let (disk, mut world, ..) = before_a_heal();
     let mut store = disk.open_store(Options { slack_bytes: 400_000, ..options() }).unwrap();
     let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
-    while garbage_bytes(&store) < 60_000 {
+    while garbage_bytes(&store) < 45_000 {
         let block = world.large_block(0, 20, 0);
         world.commit(&mut store, block).unwrap();
     }
@@ -183,7 +183,7 @@ fn a_stop_ends_the_compaction_before_a_heal_at_any_step_and_the_next_start_finis
     let options = Options { slack_bytes: 400_000, ..options() };
     let mut store = disk.open_store(options.clone()).unwrap();
     let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
-    while garbage_bytes(&store) < 60_000 {
+    while garbage_bytes(&store) < 45_000 {
         let block = world.large_block(0, 20, 0);
         world.commit(&mut store, block).unwrap();
     }

@@ -11,7 +11,6 @@ use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
-use crate::damage::{PLACES, rot};
 use crate::joiner::{Exchange, Joiner, options};
 use crate::losses::{lose_saved_block, lose_the_block_log, rot_half_of_the_giant};
 use crate::votes::submit_among;

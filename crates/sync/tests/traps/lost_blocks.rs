@@ -96,19 +96,25 @@ fn a_follower_whose_log_has_lost_its_end_is_not_synced_at_an_earlier_block() {
 }
 
 #[test]
-fn either_the_mark_or_the_block_log_keeps_a_node_from_going_back_however_it_got_to_its_root() {
+fn either_copy_of_the_index_log_or_the_block_log_keeps_a_node_from_going_back_however_it_got_to_its_root()
+ {
     for by in [By::Submission, By::Block, By::Heal] {
-        for lose_a_witness in [lose_the_mark, lose_the_block_log] {
+        for (witness, base) in [("blocks", 1), ("a", 3), ("b", 3)] {
             let (mut joiner, mut chain, ends) = alone_at(3, by);
             joiner.disk_stalled = by != By::Heal;
             repair_after(&mut joiner, |disk| {
-                zero_the_log_from(disk, &ends[1]);
-                lose_a_witness(disk);
+                let mut files = files_of_both_logs(disk);
+                files.retain(|path| path.extension() != Some(witness.as_ref()));
+                zero_from(disk, files, &ends[1]);
+                lose_the_mark(disk);
+                if witness != "blocks" {
+                    lose_the_block_log(disk);
+                }
             });
             for lagging in [1, 2] {
                 meet_peer_at(&mut joiner, &mut chain, lagging);
-                assert_eq!(joiner.store().base().as_ref(), Some(&chain.headers[1]), "{by:?}");
-                assert_eq!(joiner.synced_at(), None, "{by:?}");
+                assert_eq!(joiner.store().base().as_ref(), Some(&chain.headers[base]), "{by:?}");
+                assert_eq!(joiner.synced_at(), None, "{by:?}, {witness}");
                 joiner.disconnect(5);
                 joiner.crash();
             }
@@ -151,14 +157,15 @@ fn a_delta_that_rots_in_a_validators_open_store_is_made_good_whenever_the_power_
     let delta = StoreFile::read(&disk, &path).records.into_iter().rfind(is_delta).unwrap();
     disk.flip_bit(&path, delta.at.end - 1);
     assert!(store.reader().scrub(|| true).is_err());
-    assert!(matches!(store.mend(), Err(larkspur_store::Error::Damaged(_))));
-    drop(store);
-    disk.repair_store(options()).unwrap();
-    let (store, moments) = disk.record(|| disk.open_store(options()).unwrap());
+    let (_, moments) = disk.record(|| store.mend().unwrap());
     assert_eq!(store.head().as_ref(), Some(chain.head()));
 
     for (seed, moment) in (0..).zip(moments) {
         moment.cut_power(Survives::Some, &mut StdRng::seed_from_u64(seed));
+        // The node finds the damage again, unless it has begun to mend it.
+        if moment.open_store(options()).unwrap().reader().scrub(|| true).is_err() {
+            moment.repair_store(options()).unwrap();
+        }
         let audit = moment.open_store(options()).unwrap().audit(|_| {});
         assert_eq!(audit.unwrap().header, *chain.head(), "at change {seed}");
     }
@@ -180,6 +187,7 @@ fn blocks_that_the_log_has_lost_are_applied_again_and_passed_on_without_any_peer
         for zero in [zero_the_log_from, zero_the_pages_from] {
             let (mut joiner, chain, ends) = alone_at(4, by);
             repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
+            joiner.turn(&chain, |_| false);
             joiner.finish(&chain);
             assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
         }
