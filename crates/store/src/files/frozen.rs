@@ -125,6 +125,10 @@ fn capture_state(folder: &Folder, mut earlier: Files) -> Result<Files> {
 fn capture_blocks(folder: &Folder) -> Result<Files> {
     let mut files = BTreeMap::new();
     let mut last = None;
+    // It comes first, since the writer changes it after the block log.
+    if let Some(file) = folder.open(Name::Vows)? {
+        files.insert(folder.path(Name::Vows), file);
+    }
     for name in folder.names()? {
         let is_wanted = matches!(
             name,
