@@ -247,19 +247,13 @@ mod tests {
         let shared = elsewhere.share();
 
         let [mut plain, mut mixed] = [(); 2].map(|()| Records::default());
-        let mut additions = Vec::new();
         for byte in [0, 1, 2, 3, 9, 4, 6, 7] {
             let at = match records.get(usize::from(byte)) {
                 Some(record) => mixed.push_shared(&shared, record),
                 None => push(&mut mixed, byte),
             };
             assert_eq!(at, push(&mut plain, byte));
-            if [1, 9].contains(&byte) {
-                additions.push((at, vec![0xff; 3]));
-            }
         }
-        plain.prepend(&additions);
-        mixed.prepend(&additions);
         let expected = plain.seal(7, AT);
         let mut rest = &expected[..];
         for part in mixed.seal_in_parts(7, AT) {

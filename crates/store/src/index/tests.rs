@@ -91,10 +91,9 @@ fn a_walk_misses_no_key_when_pages_are_split_and_merged_around_it() {
 }
 
 #[test]
-fn pruning_removes_empty_branches_and_names_the_highest_that_has_one_page() {
+fn the_highest_branches_that_have_one_page_or_none_are_thin() {
     let mut index = with_pages(&[&[1, 0, 0], &[2, 0], &[3]]);
     index.set(TREE, &path(&[2, 0]), Cell::Empty, Undo::Replace);
     assert!(rehash(&mut index).is_err());
-    assert_eq!(prune(&mut index), [(TREE, path(&[1]))]);
-    assert_eq!(index.cell(TREE, &path(&[2])), Cell::Empty);
+    assert_eq!(thin_branches(&index), [(TREE, path(&[1]), 1), (TREE, path(&[2]), 0)]);
 }
