@@ -83,7 +83,7 @@ fn a_check_in_the_background_is_waited_for_only_once_damage_has_shown() {
     let (disk, code) = (SimFs::default(), vec![7; 1000]);
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into(), vec![8; 1000].into()])).unwrap();
-    drop(store);
+    store.close().unwrap();
     drop(start(&disk));
     for path in disk.files() {
         if let Some(at) = disk.read(&path).windows(code.len()).position(|it| it == code) {
@@ -362,7 +362,7 @@ fn reported_damage_to_a_live_record_is_mended() {
     let (disk, code) = (SimFs::default(), vec![7; 1000]);
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
-    drop(store);
+    store.close().unwrap();
     let (_supervisor, access) = start(&disk);
     let log = Path::new("/state/00000001.log");
     disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
@@ -381,7 +381,7 @@ fn a_report_outlasts_a_power_cut_and_a_stop_and_keeps_the_store_closed_until_all
     let (disk, code) = (SimFs::default(), vec![7; 1000]);
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into()])).unwrap();
-    drop(store);
+    store.close().unwrap();
     let log = Path::new("/state/00000001.log");
     disk.flip_bit(log, disk.read(log).windows(code.len()).position(|it| it == code).unwrap());
     reports(&disk).leave().unwrap();

@@ -1,6 +1,6 @@
 //! What commands and a start make of a store that is half healed, or is not this network's.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::Block;
@@ -20,11 +20,16 @@ fn begin_a_heal(place: &Place) {
     store.close().unwrap();
 }
 
-/// Takes from the store's log all that a node wrote before it was killed.
+fn is_index(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("index."))
+}
+
+/// Takes from the store's index log all that a node wrote before it was killed.
 fn lose_the_last_run(place: &Place) {
     let state = place.path("data/state");
-    let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
-    std::fs::remove_file(files(&state).into_keys().rfind(is_log).unwrap()).unwrap();
+    for copy in files(&state).into_keys().filter(|path| is_index(path)).rev().take(2) {
+        std::fs::remove_file(copy).unwrap();
+    }
     Store::repair(&state, Options::default(), || true).unwrap();
 }
 
@@ -52,9 +57,8 @@ fn a_store_of_another_genesis_is_refused_and_left_alone_even_if_it_needs_a_repai
     write_edited(&place, "network.toml", |network| {
         network.genesis.as_mut().unwrap().hash = B256::repeat_byte(1);
     });
-    let is_index = |path: &PathBuf| path.to_string_lossy().contains("index.");
     let state = place.path("data/state");
-    for first in files(&state).into_keys().filter(is_index).take(2) {
+    for first in files(&state).into_keys().filter(|path| is_index(path)).take(2) {
         std::fs::remove_file(first).unwrap();
     }
     let before = files(&place.path("data/state"));

@@ -12,7 +12,7 @@ use larkspur_wire::{Encoding, Gossip, Request, Response};
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
 use crate::joiner::{Exchange, Joiner, options};
-use crate::losses::{lose_saved_block, lose_the_block_log, rot_half_of_the_giant};
+use crate::losses::{lose_saved_block, lose_the_block_log, rot_some_accounts};
 use crate::votes::submit_among;
 
 /// Long enough for any heal here.
@@ -318,7 +318,7 @@ fn a_node_in_a_heal_does_not_give_up_its_block_for_another_root_that_it_only_hea
 fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_heard_of_first() {
     let (mut joiner, mut chain, _) = beside_a_loser(1);
     joiner.disconnect(5);
-    joiner.repair_after(rot_half_of_the_giant);
+    joiner.repair_after(rot_some_accounts);
     let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
     meet_peer_at(&mut joiner, &mut chain, 1);
@@ -330,7 +330,7 @@ fn a_node_that_heals_its_damage_does_not_declare_another_block_that_it_only_hear
 fn damaged_beside_a_loser() -> (Joiner, Chain, TrustedHeader) {
     let (mut joiner, chain, loser) = beside_a_loser(2);
     joiner.disconnect(5);
-    joiner.repair_after(rot_half_of_the_giant);
+    joiner.repair_after(rot_some_accounts);
     let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged && joiner.store().base().as_ref() == Some(&chain.headers[1]));
     (joiner, chain, loser)
@@ -361,7 +361,7 @@ fn damaged_and_served_after_its_blocks() -> (Joiner, Chain) {
     let (mut joiner, mut chain) = left_behind();
     date(&mut chain, &[100_000; 4]);
     (joiner.unix_ms, chain.offers_blocks) = (100_000, true);
-    joiner.repair_after(rot_half_of_the_giant);
+    joiner.repair_after(rot_some_accounts);
     let is_damaged = joiner.store().has_lost_records();
     assert!(is_damaged);
     let last = chain.headers.pop().unwrap();

@@ -52,12 +52,22 @@ pub(crate) fn lose_saved_block(joiner: &Joiner, header: &Header) {
     }
 }
 
+/// Rots every version of the pages that have the first sixteenth of the accounts.
+pub(crate) fn rot_some_accounts(disk: &SimFs) {
+    rot_pages(disk, Tree::Accounts, |byte| byte < 0x10);
+}
+
 /// Rots the pages that have the upper half of the giant's slots.
 pub(crate) fn rot_half_of_the_giant(disk: &SimFs) {
+    rot_pages(disk, Tree::Storage(GIANT), |byte| byte >= 0x80);
+}
+
+fn rot_pages(disk: &SimFs, tree: Tree, starts_with: fn(u8) -> bool) {
     for path in log_files(disk) {
         for record in StoreFile::read(disk, &path).records {
-            if let Holds::Leaves(Tree::Storage(GIANT), under) = record.holds()
-                && under.first_key()[0] >= 0x80
+            if let Holds::Leaves(of, under) = record.holds()
+                && of == tree
+                && starts_with(under.first_key()[0])
             {
                 disk.flip_bit(&path, record.at.end - 1);
             }

@@ -184,12 +184,12 @@ fn more_lost_blocks_than_the_window_has_are_applied_again() {
 #[test]
 fn blocks_that_the_log_has_lost_are_applied_again_and_passed_on_without_any_peer() {
     for by in [By::Submission, By::Block] {
-        for zero in [zero_the_log_from, zero_the_pages_from] {
+        for (case, zero) in [zero_the_log_from, zero_the_pages_from].iter().enumerate() {
             let (mut joiner, chain, ends) = alone_at(4, by);
             repair_after(&mut joiner, |disk| zero(disk, &ends[1]));
-            joiner.turn(&chain, |_| false);
             joiner.finish(&chain);
-            assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}");
+            joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+            assert_eq!(blocks_sent(&joiner, 2), chain.blocks[2..], "{by:?}, {case}");
         }
     }
 }
