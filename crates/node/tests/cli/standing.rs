@@ -1,6 +1,7 @@
 //! What commands and a start make of a store that is half healed, or is not this network's.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::Block;
@@ -24,11 +25,15 @@ fn is_index(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().starts_with("index."))
 }
 
-/// Takes from the store's index log all that a node wrote before it was killed.
-fn lose_the_last_run(place: &Place) {
+/// Takes from both logs all that a node has written since they were as in `earlier`, and gives back what it has removed.
+fn lose_the_last_run(place: &Place, earlier: BTreeMap<PathBuf, Vec<u8>>) {
     let state = place.path("data/state");
-    for copy in files(&state).into_keys().filter(|path| is_index(path)).rev().take(2) {
-        std::fs::remove_file(copy).unwrap();
+    let is_log = |path: &PathBuf| {
+        is_index(path) || path.file_name().is_some_and(|it| it.to_string_lossy().contains(".log"))
+    };
+    files(&state).into_keys().filter(is_log).for_each(|path| std::fs::remove_file(path).unwrap());
+    for (path, bytes) in earlier.into_iter().filter(|(path, _)| is_log(path)) {
+        std::fs::write(path, bytes).unwrap();
     }
     Store::repair(&state, Options::default(), || true).unwrap();
 }
@@ -71,10 +76,11 @@ fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     place.refuses("block changes.json --datadir data --key a.key", 1, &["block 2", "confirmed"]);
     place.refuses("backup --datadir data --to copy", 1, &["block 2", "confirmed"]);
@@ -89,13 +95,14 @@ fn block_signs_no_number_again_on_a_follower_that_damage_has_set_back() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     place.output("backup --datadir data --to other");
     let other = place.start(&format!("{RUN} --datadir other"));
     set_balance(&place, "other", KEPT, 20);
     let node = place.start(&format!("{RUN} --peer {}", other.enode()));
     node.wait_for_block(2);
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     place.refuses("block changes.json --datadir data --key a.key", 1, &["back from block 2"]);
     let restart = "network restart --network network.toml --datadir data --to network.toml";
@@ -112,11 +119,12 @@ fn export_gives_no_earlier_state_when_damage_has_cost_a_confirmed_block() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
     let exported = place.output("export --datadir data");
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     place.refuses("verify --datadir data", 1, &["block 1 is sound"]);
     place.refuses("export --datadir data", 1, &["block 2", "confirmed"]);
@@ -130,13 +138,14 @@ fn block_takes_no_handover_for_a_restart_and_signs_no_number_again_after_it() {
     let (place, node) = network();
     extend(&place, "data", "ab", Some("c"));
     node.stop();
+    let earlier = files(&place.path("data/state"));
     place.output("backup --datadir data --to earlier");
     let node = place.start(RUN);
     make_block(&place, &json!([{ "address": KEPT, "balance": 20 }]), "--key c.key");
     place.output(SUBMIT);
     place.output("network current --datadir data --to current.toml");
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     // A node's settings give the command its network file.
     let line = "LARKSPUR_NETWORK=current.toml block changes.json --datadir data --key c.key";
@@ -159,6 +168,7 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     let restart = "network restart --network network.toml --datadir data --to network.toml";
     let flags = "--network network.toml --key a.key --key b.key";
     place.output(restart);
@@ -166,7 +176,7 @@ fn block_signs_the_first_number_after_a_restart_again_only_after_another_restart
     let node = place.start(RUN);
     place.output(SUBMIT);
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     let line = format!("block changes.json --datadir data {flags}");
     place.refuses(&line, 1, &["block 2", "confirmed"]);
@@ -180,6 +190,7 @@ fn behind_two_lost_handovers() -> Place {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     place.output("backup --datadir data --to other");
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
@@ -187,7 +198,7 @@ fn behind_two_lost_handovers() -> Place {
     extend(&place, "data", "c", Some("d"));
     extend(&place, "data", "d", None);
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
     place.refuses("verify --datadir data", 1, &["block 1 is sound"]);
     place
 }
@@ -233,12 +244,13 @@ fn a_lost_block_is_not_missed_once_the_node_has_followed_a_restart_that_gave_it_
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
     node.stop();
+    let earlier = files(&place.path("data/state"));
     place.output("backup --datadir data --to other");
     let node = place.start(RUN);
     set_balance(&place, "data", KEPT, 20);
     set_balance(&place, "data", KEPT, 30);
     drop(node);
-    lose_the_last_run(&place);
+    lose_the_last_run(&place, earlier);
 
     place.output("network restart --network network.toml --datadir other --to network.toml");
     let first = "block changes.json --network network.toml --datadir other --key a.key --key b.key";
