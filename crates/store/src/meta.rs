@@ -2,6 +2,7 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
+use larkspur_chain::TrustedHeader;
 use larkspur_trie::EMPTY_ROOT;
 
 use crate::debts::Debts;
@@ -35,6 +36,8 @@ pub(crate) struct Meta {
     pub position: Position,
     /// The genesis of the chain that a store without a base has data of.
     pub genesis: Option<B256>,
+    /// The floor, if the loss of later manifests has put the base below it. The block log has it too, but may fail next.
+    pub lost_floor: Option<TrustedHeader>,
 }
 
 impl Default for Meta {
@@ -51,6 +54,7 @@ impl Default for Meta {
             checked: CheckedBlocks::default(),
             position: Position::default(),
             genesis: None,
+            lost_floor: None,
         }
     }
 }
@@ -99,7 +103,10 @@ impl Meta {
         if matches!(step, Step::Declare(_)) {
             self.gaps = Gaps::default();
         }
-        Self { position: self.position.after(step), ..self }
+        let position = self.position.after(step);
+        self.lost_floor
+            .take_if(|floor| position.base().is_some_and(|it| it.number >= floor.number));
+        Self { position, ..self }
     }
 
     /// Whether a store with these `debts` has every node and code under `root`.

@@ -58,7 +58,12 @@ pub(crate) fn repair(
     damage.append(&mut state.damage);
 
     let mut writer = Writer::new(options, log, state)?;
-    refuse_to_guess(&writer, &unreadable)?;
+    let lost_floor = newest.manifest.meta.lost_floor.clone();
+    if !damage.is_empty() || !unreadable.is_empty() || lost_floor.is_some() {
+        writer.shared().blocks.load(&writer.shared().log, None)?;
+        refuse_to_guess(&writer, &unreadable)?;
+        writer.keep_lost_floor(lost_floor);
+    }
     // A page may have been wrong when it was written, which only its hashes show. They take most of
     // the time, so they are left out if other damage explains why a repair is wanted.
     let rehashes = damage.is_empty() && writer.space().check().is_ok();
@@ -175,11 +180,7 @@ pub(super) fn most_dropped_bytes(log_bytes: u64) -> u64 {
 /// store goes on that has little to lose, and nothing that its peers may lack.
 fn refuse_to_guess(writer: &Writer, unreadable: &BTreeSet<u32>) -> Result<()> {
     let Shared { log, blocks, .. } = &**writer.shared();
-    if unreadable.is_empty() {
-        return Ok(());
-    }
-    blocks.load(log, None)?;
-    if log.bytes()? <= LITTLE_BYTES && !blocks.has_confirmed() {
+    if unreadable.is_empty() || (log.bytes()? <= LITTLE_BYTES && !blocks.has_confirmed()) {
         return Ok(());
     }
     let names = unreadable

@@ -116,9 +116,12 @@ impl Store {
         Ok(line.filter(|it| it.number < last.number).chain([**last]).collect())
     }
 
-    /// The anchor, with the base that the manifest has.
+    /// The anchor, with what the manifest knows: its base, and any floor that damage has put it below.
     fn anchor(&self) -> Anchor {
-        self.base().iter().fold(self.block_log().floor(), Anchor::opened_at)
+        let lost = self.writer.lost_floor().into_iter();
+        self.base()
+            .iter()
+            .fold(lost.fold(self.block_log().floor(), Anchor::raised_to), Anchor::opened_at)
     }
 
     /// The anchor of a store that has just got to its base.

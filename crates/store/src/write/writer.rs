@@ -129,9 +129,27 @@ impl Writer {
         let position = &self.meta().position;
         // Only damage puts a base below the floor.
         let is_below_floor = |base: &TrustedHeader| {
-            self.shared.blocks.floor().declared.is_some_and(|it| it.number > base.number)
+            let floor = self.shared.blocks.floor().declared;
+            floor.iter().chain(self.lost_floor()).any(|it| it.number > base.number)
         };
         position.has_lost_records() || position.base().is_some_and(is_below_floor)
+    }
+
+    /// See [`Meta::lost_floor`].
+    pub(crate) fn lost_floor(&self) -> Option<&TrustedHeader> {
+        self.meta().lost_floor.as_ref().filter(|floor| !self.is_given_up(floor))
+    }
+
+    /// Has the next manifest keep the block log's floor, or an `earlier` manifest's, if that is above the base.
+    pub(crate) fn keep_lost_floor(&mut self, earlier: Option<TrustedHeader>) {
+        let floors = self.shared.blocks.floor().declared.into_iter().chain(earlier);
+        self.manifest.meta.lost_floor =
+            floors.filter(TrustedHeader::is_signed).max_by_key(|floor| floor.number);
+    }
+
+    /// Whether a person has had the store leave the chain of `floor`.
+    fn is_given_up(&self, floor: &TrustedHeader) -> bool {
+        self.shared.blocks.floor().given_up.is_some_and(|it| it.hash() == floor.hash())
     }
 
     /// Tells its newest version from every other, also of another store.
@@ -326,7 +344,8 @@ impl Writer {
     /// The manifest of a write of `changes`, but for its own checkpoint. A position that begins to keep one keeps the present.
     fn manifest_after(&self, changes: &Changes, meta: Meta) -> Manifest {
         let meta = meta.with_genesis(self.meta(), self.options.genesis);
-        let meta = meta.compared(|| changes.leave_debts(&self.debts));
+        let mut meta = meta.compared(|| changes.leave_debts(&self.debts));
+        meta.lost_floor.take_if(|floor| self.is_given_up(floor));
         let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
         let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
         Manifest {
