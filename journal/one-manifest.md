@@ -69,7 +69,8 @@ Each opening and each pass of the scrub reads the missing records again. If they
 The first design had a cell `Missing` in the working index, under true hashes. But a heal finds its work by comparing hashes, and fetches a page in several writes. So the planner and the heal would both have needed a second notion of "differs", and the first of those writes would have emptied the cell anyway.
 A page of the kept checkpoint whose read fails is that cell, and needs no new code in either.
 
-If both copies of the index log have the same record wrong, the store keeps what the other entries name, and heals. If the device fails that read, the repair stops and names the two files.
+If both copies of the index log have the same record wrong, the store keeps what the other entries name, and heals. If the device fails that read, the repair stops and names the two files, unless the store has under 8 MiB and no confirmed block.
+If that has cost the last manifests, the repair copies the block log's floor into its own manifest, so that the floor is again in three files.
 
 ## Folders of formats 10 to 12
 
@@ -89,8 +90,67 @@ Before step 3 the old files are untouched, and the next opening begins again. No
 | P68 | Saved blocks are applied over the last readable version of each page, and no longer over an earlier state of the whole store. |
 | P77 | A disk with no room for the index log waits for room, and loses nothing. |
 | promise 3 | A kill now costs what a power cut does: the writes since the last checkpoint. |
+| P12, P83 | After a crash the node reads its newest 256 MiB and any file without parity, and no longer all files (decision 4). |
+| a node never goes back | The floor is in both copies of the index log and in the block log. It was in the log, the mark and the block log. The mark has no header any more. |
 | P51, P53, P67, P124, P130 | unchanged |
 
 ## What is deleted
 
 Holes, the deletions record, clear records and their spare copies, padding, the note, `base.mark` and `base.index`, cutting files, snapshots and their schedule, `Dropped`, the searches for an earlier state, a split page and deleted pages, and one of the two ways to drop a page.
+
+## What is done
+
+All of the design above, in one step: the index log, the manifest, the two marks, `released/`, one way to do without records, the short check after a crash, and the manual.
+The store's source has about 1,750 lines fewer, of which `released/` (760) can go with those formats. The aim was 2,500.
+
+## What is next
+
+1. Merge the new page encodings and the cache of deltas. `released/replay.rs` must then match the *released* kinds of page and delta.
+2. Run what was not run (below), and `clippy`.
+3. Make `crashes::a_second_crash…` and `crashes::the_failure_of_any_call_of_the_opening…` affordable. Each was stopped after 24 minutes of processor time, with no failure so far. A write makes more calls now, and they are quadratic in those. Rule out a loop first.
+4. Measure an opening and the bytes written for each block, on a large store. **Nothing has been timed.** By count, an opening reads at most about twice the index (52 bytes a page) from one copy, its last file twice, and one file of pages.
+5. Delete the rebuilders (`sync/rebuilder.rs`, `trie/rebuild.rs`, 520 lines). For that, a set-back store must serve the kept checkpoint's nodes above its lost pages by hash. `GetOutlines` must still be answered.
+6. Apply a block that is submitted again to a set-back store (the known issue below).
+7. The simulator's disk copies the contents of removed files at each power cut, and there are many more of those now. Seeds 69 and 297 take over 25 s.
+
+## What is worse than before
+
+- The pages cannot make the index again. Losing both copies of an index file costs the pages that only it names.
+- Losing the end of both copies and the block log together lets a node go back. That took the log, the mark and the block log.
+- A validator that has healed past its last confirmed block, and whose healed pages rot beyond their parity, needs a peer. The root under that heal is no longer pinned again.
+- A page's earlier version is known only until the index log is cleaned, and is there only until its file is compacted. Compaction no longer waits for a snapshot, so in a small store that is soon.
+- A split page comes back from its parent without its own later delta. Saved blocks or a peer give that.
+- What format 12 had dropped is tried again only once, at the upgrade. A small heal that is upgraded becomes pinned, so its root is not held until the heal ends.
+- A folder of format 10 that has lost `index` and an inventory is not searched for its deleted pages.
+- After mending, the flat size is an estimate until the next repair. A lost code still takes reading all accounts.
+
+## Tests that changed, for a second reader
+
+No limit was raised. These judges or expectations differ:
+
+| test | before | now |
+|---|---|---|
+| simulator, `on_harmed` | damage to `mark` or `index` never excuses a lost root | damage to the marks or to one copy of an index file never does; to both copies of one file it may |
+| simulator, `is_stored_at_mark` | a full disk excused a later root on the disk | deleted, with its unit test: stricter |
+| simulator, `is_durable`, `add_rot` | the log; `mark` and a log file | also the index log and marks; both marks and an index file |
+| `fuzz` | lost or stale `index`; the log alone gives the state | `LoseCopy`, `IndexOfBackup`; either copy gives the state. A repair may refuse if both copies of a file are harmed and one fails reads, and the test then deletes them. |
+| `crashes`, the full disk | the last step, or later | the last durable step, or later, since a kill now loses unsynced writes |
+| `crashes::assert_end_is_guarded` | cuts the log | cuts both copies of the index log |
+| `snapshots.rs`, `last_commits.rs` | snapshots, holes, deletions records, the search for deleted pages, lost commits | `index_log.rs`: either copy gives exactly the state; any record lost in one copy costs nothing, and in both costs no wrong read; its repair may crash anywhere |
+| `deletions.rs`, `marks.rs`, `single_faults.rs`, `harms.rs` | clear records, the note, a lost snapshot | those tests are gone; harm to one copy must need no repair |
+| `audit`, `foreign_files`, `forgeries`, `parity`, `device`, `folder` | an opening noticed the bad page | the read or the scrub does |
+| `older_pages` | a split page with a later delta is made again | parity or the returning sector restores it |
+| `damaged_heals`, and `standstill::…heal…damaged…` in `sync` | the root under an ended heal is pinned again | parity, a peer or the returning sector restores the newest root; the lone validator's case is a `known_issue` |
+| `released` | a full disk upgrades; a search with a bit of each inventory flipped | it may answer `Full`, and loses nothing; the search's test is gone, and the known issue is wider |
+| `returning_sectors`, `last_writes`, `mending`, `outages`, `pinned`, `recovery`, `room`, `syncs` | named the old files or steps | the same promises for the new files. Files go away by pairs or by first copies, and not in every subset. |
+| `large_heals::a_sto…` (two) | begin with 60,000 bytes of garbage | 45,000, since compaction no longer lets it reach that |
+| `space::an_account_that_is_healed…`, `floor::` in `sync` (five), `cli::standing`, `supervisor` | | only the setup, which no longer led to the state under test |
+| `lost_blocks::either_the_mark_or…` in `sync` | the mark or the block log is witness enough | either copy of the index log or the block log is |
+| `lost_blocks::a_delta_that_rots…` | takes a repair | is mended in the open store, under the same power cuts |
+| `testing/outside` | `index`, `mark` | `index.*.a` where no peer is near, `mark.?`; `makeIndex` is gone |
+
+The unit tests of a snapshot that waits for a clone, and of `Records::prepend`, went with that code.
+
+## What was not run
+
+`testing/outside` and `testing/interop` (edited, and not compiled), the fuzz target `store`, the store's memory tests, the simulator's own tests and its seeds from 400 on, and the two sweeps above to their end.
