@@ -5,6 +5,7 @@
 mod buffers;
 mod clone;
 mod commit;
+mod deltas;
 mod device;
 mod direct;
 mod folder;
@@ -17,6 +18,8 @@ mod mark;
 mod os;
 mod ownership;
 mod parity;
+mod parts;
+mod prefetch;
 mod probe;
 mod protect;
 mod record;
@@ -28,6 +31,7 @@ mod survey;
 mod system;
 
 pub use self::buffers::mapped_buffer_bytes;
+pub(crate) use self::deltas::HeldDeltas;
 pub(crate) use self::device::{OnDevice, restore};
 pub(crate) use self::folder::{Folder, Name, Side};
 pub(crate) use self::frozen::Frozen;

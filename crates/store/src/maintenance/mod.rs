@@ -8,6 +8,7 @@ mod budget;
 mod choice;
 mod collect;
 mod compact;
+mod deltas;
 mod reclaim;
 mod repack;
 mod reserve;
@@ -16,6 +17,7 @@ mod schedule;
 use self::bound::RecentFlat;
 use self::collect::Collector;
 use self::compact::Compaction;
+use self::deltas::{Folding, Warming};
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
 use crate::Result;
@@ -27,6 +29,8 @@ pub(crate) struct Maintenance {
     repacking: Option<Repacking>,
     /// What has been written and deleted since the last repacking began. At an opening that is not known.
     changed_bytes: u64,
+    warming: Option<Warming>,
+    folding: Folding,
     collector: Collector,
     reserve: Reserve,
     recent_flat: RecentFlat,
@@ -45,6 +49,7 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     pub(crate) fn new(writer: &Writer) -> Result<Self> {
         let log = &writer.shared().log;
+        writer.make_way_for(0);
         let mut collector = Collector::default();
         let mut recent_flat = RecentFlat::default();
         recent_flat.observe(writer.meta(), collector.take_flat_bytes(writer.meta()));
@@ -52,6 +57,8 @@ impl Maintenance {
             compaction: None,
             repacking: None,
             changed_bytes: u64::MAX,
+            warming: None,
+            folding: Folding::new(writer),
             collector,
             reserve: Reserve::find(log.folder())?,
             recent_flat,

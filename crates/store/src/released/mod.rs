@@ -5,6 +5,7 @@
 
 mod commit;
 mod dead;
+pub(crate) mod pages;
 mod replay;
 mod unnamed;
 

@@ -253,7 +253,7 @@ impl Replayed {
                 self.state.damage.push("the snapshot that its last repair wrote is missing".into());
             }
             _ if self.dead.as_ref().is_some_and(|dead| dead.has(kind, record.start)) => {}
-            RecordKind::Page | RecordKind::Delta | RecordKind::Clear => {
+            RecordKind::ReleasedPage | RecordKind::ReleasedDelta | RecordKind::Clear => {
                 let holes = Holes::take(body)?;
                 let (tree, path) = (take_tree(body)?, take_path(body, &Path::ROOT)?);
                 let mut cell = Cell::Empty;

@@ -37,6 +37,7 @@ impl Store {
 
     /// Rehashes every page, and fails with [`Error::Damaged`] if one is wrong. Returns false if `go_on` has ended that.
     pub fn check_hashes(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        self.log().deltas().clear();
         recovery::check_pages(self.writer.shared(), &go_on)
     }
 
@@ -59,6 +60,7 @@ impl Store {
         self.reader.publish(self.writer.view());
         self.writer.expire();
         self.reader.checkpoint()?;
+        self.log().deltas().clear();
         let suspects = self.log().take_suspects();
         let (loss, has_bad_held) = mend::find_loss(&self.writer, &suspects)?;
         self.log().take_suspects();

@@ -25,6 +25,8 @@ pub(crate) struct FileUse {
     pub bytes: u64,
     /// The size of its records that some version of the index names.
     pub live_bytes: u64,
+    /// The size of the deltas of its pages, wherever those lie.
+    pub delta_bytes: u64,
     /// Whether a clone has it too, when that was last looked at.
     pub is_shared: bool,
     /// Whether a pinned checkpoint needs it. All of it then stays, and none counts as garbage.
@@ -68,13 +70,19 @@ impl Space {
             }
             space.add(record);
         };
+        let mut delta_bytes = BTreeMap::<u32, u64>::new();
         for (tree, root) in index.trees(Tree::Accounts) {
             pages_under(index, (tree, Path::ROOT), root, |page| {
                 page.stored.records().for_each(&mut add);
+                *delta_bytes.entry(page.stored.base().start.file).or_default() +=
+                    page.stored.delta_bytes();
                 pages += 1;
             });
         }
         index.codes().values().copied().for_each(add);
+        for (number, bytes) in delta_bytes {
+            space.files.entry(number).or_default().delta_bytes = bytes;
+        }
         space.entries = pages + index.codes().len() as u64;
         space.small_codes = index.codes().values().filter(|it| is_small_code(**it)).count() as u64;
         space.look_for_clones(log)?;
@@ -109,6 +117,11 @@ impl Space {
 
     pub(crate) fn live_bytes(&self) -> u64 {
         self.live_bytes
+    }
+
+    /// The part of that which is deltas.
+    pub(crate) fn delta_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.delta_bytes).sum()
     }
 
     /// The size of all files.
@@ -164,12 +177,17 @@ impl Space {
         for record in page.records() {
             self.add(record);
         }
+        self.file_of(page.base()).delta_bytes += page.delta_bytes();
         self.entries += 1;
     }
 
-    pub(super) fn release_page(&mut self, page: Stored) {
+    pub(super) fn release_page(&mut self, log: &Log, page: Stored) {
         for record in page.records() {
             self.release(record);
+        }
+        if let Some(delta) = page.delta() {
+            self.file_of(page.base()).delta_bytes -= delta.bytes();
+            log.deltas().release(delta);
         }
         self.entries -= 1;
     }

@@ -61,7 +61,7 @@ fn alone_at(last: usize, by: By) -> (Joiner, Chain, Vec<Ends>) {
 }
 
 fn is_delta(record: &Record) -> bool {
-    record.payload[0] == 2
+    record.payload[0] == larkspur_simfs::Record::DELTA
 }
 
 fn zero_from(disk: &SimFs, files: Vec<PathBuf>, ends: &Ends) {
