@@ -105,8 +105,12 @@ The store's source has about 1,750 lines fewer, of which `released/` (760) can g
 
 ## What is next
 
-1. Merge the new page encodings and the cache of deltas. `released/replay.rs` must then match the *released* kinds of page and delta.
-2. Run what was not run (below), and `clippy`.
+1. **Mend two failures.**
+   - `crashes::a_disk_that_is_full_from_any_step…`, seed 0, step 70: `reclaim` answers `Full` although there is a reserve. It passed while an index file had room for 16 manifests, and not 8.
+     The likely cause is that `cleaning_bytes` and the reserve leave out the manifests, headers and mark that a tiny store writes first.
+   - On the branch `manifest-on-all`, which has the new page encodings and the cache of deltas: `fuzz::whatever_is_replayed_unchecked…`, seed 3, "the disk fails reads again and again". Its cause has not been looked for.
+2. Run what was not run (below), and `clippy`. The heavy sweeps, the whole fuzzer and the simulator ran before the last changes (`lost_floor`, the smaller index files).
+   On `manifest-on-all` only the store's cheap tests and up to twelve seeds of the fuzzer have run, and nothing but the store's tests has been built.
 3. Make `crashes::a_second_crash…` and `crashes::the_failure_of_any_call_of_the_opening…` affordable. Each was stopped after 24 minutes of processor time, with no failure so far. A write makes more calls now, and they are quadratic in those. Rule out a loop first.
 4. Measure an opening and the bytes written for each block, on a large store. **Nothing has been timed.** By count, an opening reads at most about twice the index (52 bytes a page) from one copy, its last file twice, and one file of pages.
 5. Delete the rebuilders (`sync/rebuilder.rs`, `trie/rebuild.rs`, 520 lines). For that, a set-back store must serve the kept checkpoint's nodes above its lost pages by hash. `GetOutlines` must still be answered.
@@ -153,4 +157,4 @@ The unit tests of a snapshot that waits for a clone, and of `Records::prepend`, 
 
 ## What was not run
 
-`testing/outside` and `testing/interop` (edited, and not compiled), the fuzz target `store`, the store's memory tests, the simulator's own tests and its seeds from 400 on, and the two sweeps above to their end.
+`testing/outside` and `testing/interop` (edited, and not compiled), the fuzz target `store`, the store's memory tests, the simulator's own tests and its seeds from 400 on, and these to their end: the two sweeps above, `returning_sectors::the_root_comes_back_whichever_files…` and `index_log::the_repair_of_a_record_that_both…`.
