@@ -61,7 +61,7 @@ pub use debts::{Debt, DebtChange};
 pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{
-    Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
+    Cache, FORMAT, File, FileMap, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
     is_store_folder, read_either_way,
 };
 pub use files::{Parity, mapped_buffer_bytes, mended_sectors};

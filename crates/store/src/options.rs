@@ -39,6 +39,11 @@ pub struct Options {
     /// The memory for deltas, less what the history and the write under way have taken. A store uses it only
     /// once it has had to read pages from the device. With a 45th of the flat size left, a change or a read takes one I/O.
     pub delta_bytes: usize,
+    /// Whether blocks read their pages through maps of the files, which takes less processor time
+    /// (journal/a-flat-pass-for-blocks.md). It is off by default, since the kernel counts the cached files that a process
+    /// has mapped as its resident memory, and since it installs a handler of `SIGBUS`. Turn it on where the state fits
+    /// in the page cache, and no limit goes by resident memory. It has an effect only on x86-64 Linux.
+    pub maps_files: bool,
     /// The number of a base that a heal may replace on a disk too small for both, though it has confirmed blocks.
     pub give_up_root: Option<u64>,
 }
@@ -58,6 +63,7 @@ impl Default for Options {
             heal_bytes: 64 << 20,
             write_bytes: usize::MAX,
             delta_bytes: 768 << 20,
+            maps_files: false,
             give_up_root: None,
         }
     }

@@ -134,6 +134,11 @@ impl DirectAppends {
         Ok(true)
     }
 
+    /// Whether the file may still lack some of an append.
+    pub(super) fn has_queued(&self) -> bool {
+        !self.0.state.lock().parts.is_empty()
+    }
+
     /// Where the last append ends, or zero.
     pub(super) fn end(&self) -> u64 {
         self.0.state.lock().end

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -46,6 +46,8 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
+    /// A page of formats 10 to 12 has been met in the file before this one. See [`Self::is_released`].
+    pub(super) released_files: AtomicU32,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -101,6 +103,7 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
+            released_files: AtomicU32::new(0),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),

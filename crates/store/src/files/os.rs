@@ -6,13 +6,14 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::direct::DirectAppends;
 use super::lock::FolderLock;
+use super::map::FileMap;
 use super::records::Part;
 use super::system::{Cache, File, FileSystem, Lock};
 
@@ -93,11 +94,17 @@ struct OsFile {
     file: fs::File,
     path: PathBuf,
     direct: DirectAppends,
+    map: OnceLock<Option<FileMap>>,
 }
 
 impl OsFile {
     fn new(file: fs::File, path: &Path) -> Arc<Self> {
-        Arc::new(Self { file, path: path.into(), direct: DirectAppends::default() })
+        Arc::new(Self {
+            file,
+            path: path.into(),
+            direct: DirectAppends::default(),
+            map: OnceLock::new(),
+        })
     }
 }
 
@@ -129,6 +136,13 @@ impl File for OsFile {
         let file = reopen((&self.file, &self.path), fs::File::options().write(true))?;
         file.write_all_at(bytes, offset)?;
         file.sync_data()
+    }
+
+    fn map(&self) -> Option<FileMap> {
+        if self.direct.has_queued() {
+            return None;
+        }
+        self.map.get_or_init(|| FileMap::of(&self.file)).clone()
     }
 
     #[cfg(target_os = "linux")]

@@ -11,6 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::map::FileMap;
 use super::parity::Parity;
 use super::records::Part;
 
@@ -88,6 +89,11 @@ pub trait File: Send + Sync {
     /// Durably writes `bytes`, which were written at `offset`, there once more. It need not be open for writing.
     fn rewrite(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// A map that has all that has been appended so far, if it can have one.
+    fn map(&self) -> Option<FileMap> {
+        None
     }
 
     /// Whether the byte at `offset` can be read without waiting for the device.

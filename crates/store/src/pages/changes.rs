@@ -12,7 +12,7 @@ use larkspur_trie::{Kind, Malformed, Path, SplitKey, Value, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
 use super::scan::Run;
-use crate::codec::{put_bytes, put_number, require, take, take_bytes, take_hash};
+use crate::codec::{put_bytes, require, take, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -55,16 +55,11 @@ fn encode_change(
     if same_slots && old_value.of(buffer) == value.of(buffer) {
         return Ok(());
     }
-    out.extend_from_slice(&key.0);
-    put_bytes(value.of(buffer), out);
-    if kind == Kind::Account {
-        let start = out.len();
-        out.push(0);
-        if !same_slots && new.is_some() {
-            encode_inline_changes(old_slots.within(buffer), slots.within(buffer), out)?;
-            set_length(start, out);
-        }
+    let mut nested = Vec::new();
+    if !same_slots && new.is_some() {
+        encode_inline_changes(old_slots.within(buffer), slots.within(buffer), &mut nested)?;
     }
+    Change { key, value: value.of(buffer), nested: &nested }.put(kind, out);
     Ok(())
 }
 
@@ -75,8 +70,7 @@ fn encode_inline_changes(
     out: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
     let mut put = |key: SplitKey<'_>, value: &[u8]| {
-        out.extend_from_slice(&key.join().0);
-        put_bytes(value, out);
+        Change { key: &key.join(), value, nested: &[] }.put(Kind::Slot, out);
     };
     let mut from = Run::of(&Path::ROOT, from);
     let mut to = Run::of(&Path::ROOT, to);
@@ -100,18 +94,6 @@ fn encode_inline_changes(
         next_old = from.next(Kind::Slot)?;
     }
     Ok(())
-}
-
-/// Puts the length of all that follows the byte at `start` of `out` in the place of that byte.
-fn set_length(start: usize, out: &mut Vec<u8>) {
-    let len = out.len() - start - 1;
-    if len < 0x80 {
-        out[start] = len as u8;
-    } else {
-        let mut number = Vec::new();
-        put_number(len, &mut number);
-        out.splice(start..=start, number);
-    }
 }
 
 /// The entries after the changes that fill `range` of `buffer`. `note` is shown the key of each.
@@ -165,6 +147,17 @@ pub(super) fn take_changes<'a>(
     Ok(&all[..all.len() - changes.len()])
 }
 
+/// Takes all up to the end of `path` off the front of `changes`, and returns those under it.
+#[inline(always)]
+pub(super) fn take_changes_under<'a>(
+    kind: Kind,
+    changes: &mut &'a [u8],
+    path: &Path,
+) -> Result<&'a [u8], Malformed> {
+    take_changes(kind, changes, |key| precedes(key, path.first_key()))?;
+    take_changes(kind, changes, |key| path.covers(key))
+}
+
 /// The key of the first of `changes`.
 #[inline(always)]
 pub(super) fn first_key(changes: &[u8]) -> Option<&B256> {
@@ -173,7 +166,7 @@ pub(super) fn first_key(changes: &[u8]) -> Option<&B256> {
 
 /// One change, among the bytes that it was read from.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Change<'a> {
+pub(crate) struct Change<'a> {
     pub key: &'a B256,
     /// Empty for a deletion.
     pub value: &'a [u8],
@@ -188,6 +181,16 @@ impl<'a> Change<'a> {
         let value = take_bytes(rest)?;
         let nested = if kind == Kind::Account { take_bytes(rest)? } else { &[] };
         Ok(Self { key, value, nested })
+    }
+
+    /// Appends it to `out`. A deletion has no nested changes.
+    #[inline(always)]
+    pub(crate) fn put(&self, kind: Kind, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.key.0);
+        put_bytes(self.value, out);
+        if kind == Kind::Account {
+            put_bytes(if self.value.is_empty() { &[] } else { self.nested }, out);
+        }
     }
 }
 

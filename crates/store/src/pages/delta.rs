@@ -12,11 +12,13 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{
-    Branches, Hasher, Kind, Leaves, Malformed, NodeRef, Parts, Path, SMALL_SUBTREE, Span, SplitKey,
-    Value, precedes, shared_nibbles,
+    Branches, Hasher, Kind, Leaves, Malformed, NodeRef, Parts, Path, SMALL_SUBTREE, Span, precedes,
+    shared_nibbles,
 };
 
-use super::changes::{Change, apply_changes, encode_changes, first_key, take_changes};
+use super::changes::{
+    Change, apply_changes, encode_changes, first_key, take_changes, take_changes_under,
+};
 use super::entry::{Entry, Extent, grown_bytes, lie_under};
 use super::hashes::Outline;
 use super::open::OpenPage;
@@ -96,7 +98,7 @@ impl NextDelta {
 
     /// By how much the page's leaves, with their inline storage, have shrunk since its base.
     pub(crate) fn lost_bytes(&self) -> u64 {
-        self.open.grown_bytes.min(0).unsigned_abs().into()
+        lost_bytes(self.open.grown_bytes)
     }
 
     /// Notes that the section of `key` has changed, and begins one if there is none.
@@ -125,22 +127,11 @@ impl NextDelta {
         for at in 0..open.rows.len() {
             let row @ Row { path, state: State::Changed, .. } = &open.rows[at] else { continue };
             let mut rest = &open.changes[passed_bytes..];
-            take_changes(kind, &mut rest, |key| precedes(key, path.first_key()))?;
-            let changes = take_changes(kind, &mut rest, |key| path.covers(key))?;
+            let changes = take_changes_under(kind, &mut rest, path)?;
             passed_bytes = open.changes.len() - rest.len();
 
             let first = leaves.len();
-            let section = PageLeaves::of_section((kind, *path), open.run(row), changes)?;
-            let mut push = |key: SplitKey<'_>, value: Value<'_>| {
-                leaves.push_value(key.join(), value);
-                true
-            };
-            match kind {
-                Kind::Account => {
-                    section.scan_accounts(&B256::ZERO, |key, value, _| push(key, value))?
-                }
-                Kind::Slot => section.scan_slots(&B256::ZERO, push)?,
-            };
+            PageLeaves::copy_section((kind, *path), open.run(row), changes, leaves)?;
             let has_leaves = leaves.len() > first;
             if has_leaves {
                 runs.push((first..leaves.len(), path.depth()));
@@ -149,8 +140,6 @@ impl NextDelta {
             // The hasher gives it its node.
             open.rows[at].node = has_leaves.then_some(B256::ZERO.into());
         }
-        #[cfg(test)]
-        super::work::count_decoded(leaves.len());
         Ok(is_reshaped)
     }
 
@@ -197,6 +186,11 @@ impl NextDelta {
         let delta = Delta::new(heading, *base_tag, *grown_bytes, changes);
         records.push(RecordKind::Delta, |out| delta.put(rows, out))
     }
+}
+
+/// By how much a page has shrunk that has `grown_bytes`.
+pub(super) fn lost_bytes(grown_bytes: i32) -> u64 {
+    grown_bytes.min(0).unsigned_abs().into()
 }
 
 /// The depth just below the deepest branch at which `key` parts from any of `paths`.

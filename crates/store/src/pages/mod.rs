@@ -14,12 +14,13 @@ mod open;
 mod overhead;
 mod packed;
 mod page;
+mod plain;
 mod record;
 mod scan;
 mod stored;
 mod table;
 
-pub(crate) use self::changes::encode_changes;
+pub(crate) use self::changes::{Change, encode_changes};
 pub(crate) use self::cut::{Cut, Links};
 pub(crate) use self::delta::{DeltaHasher, NextDelta};
 pub(crate) use self::entry::{Entry, pack_slots};
@@ -29,6 +30,9 @@ pub(crate) use self::open::{OpenPage, ReadBuffers};
 pub(crate) use self::overhead::{Weight, keeps_hashes, kept_subtrees};
 pub(crate) use self::packed::{Contract, PackedPage, PackedPages};
 pub(crate) use self::page::{Edit, Page};
+pub(crate) use self::plain::{
+    Found, InlineEdit, InlineEdits, LeafEdit, Nibbles, PlainDeltas, PlainPage, PlainPages,
+};
 pub(crate) use self::record::{
     Heading, RawPage, put_base, put_clear, put_empty_delta, put_new_base, read_delta,
 };

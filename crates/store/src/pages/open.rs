@@ -13,13 +13,13 @@ use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, Row, Table, Tag, checksum};
 use crate::Result;
-use crate::files::{Log, RecordKind};
+use crate::files::Log;
 
 /// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
-const WHOLE_BYTES: u64 = 6 << 10;
+pub(super) const WHOLE_BYTES: u64 = 6 << 10;
 
 /// This much of a larger one is read first. It holds a table of sixteen sections, with the heading and some holes.
-const FRONT_BYTES: usize = 768;
+pub(super) const FRONT_BYTES: usize = 768;
 
 /// Room for reading one page after another, which so stays in the processor's cache.
 #[derive(Default)]
@@ -91,7 +91,7 @@ impl OpenPage {
     ) -> Result<Option<(Box<Self>, usize)>> {
         let base = indexed.stored.base();
         let ReadBuffers { front, delta, .. } = buffers;
-        let Some(mut body) = log.read_front((base, RecordKind::Page), front_bytes, front) else {
+        let Some(mut body) = log.read_front(base, front_bytes, front) else {
             return Ok(None);
         };
         let Ok(table) = Holes::skip(&mut body).and_then(|_| Table::of(body)) else {

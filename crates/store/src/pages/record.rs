@@ -317,7 +317,7 @@ impl IndexedPage {
 
 /// Where the `body` of a base or a delta that has been read into `buffer` is without its holes, which a copy
 /// must not name. One of an earlier format is first given today's shape, from the buffer's `end` on.
-fn in_todays_shape(
+pub(super) fn in_todays_shape(
     buffer: &mut Vec<u8>,
     body: Range<usize>,
     end: usize,

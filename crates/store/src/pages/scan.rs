@@ -7,7 +7,7 @@
 mod find;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, Path, Span, SplitKey, Unpacker, Value, head};
+use larkspur_trie::{Kind, Leaves, Malformed, Path, Span, SplitKey, Unpacker, Value, head};
 
 pub(crate) use self::find::PageLeaf;
 use super::changes::Change;
@@ -93,14 +93,27 @@ impl<'a> PageLeaves<'a> {
         Ok(Self { path, run: Run::of(&path, leaves.into()), changes })
     }
 
-    /// The section at `path`, from the base's `run` and the `changes` there.
-    #[inline]
-    pub(super) fn of_section(
+    /// Appends the section at `path` to `leaves`, from the base's `run` and the `changes` there.
+    pub(super) fn copy_section(
         (kind, path): (Kind, Path),
         run: Run<'a>,
         changes: &'a [u8],
-    ) -> Result<Self, Malformed> {
-        Ok(Self { path, run, changes: sorted_changes(kind, [changes].into_iter())? })
+        leaves: &mut Leaves,
+    ) -> Result<(), Malformed> {
+        let section = Self { path, run, changes: sorted_changes(kind, [changes].into_iter())? };
+        let mut push = |key: SplitKey<'_>, value: Value<'_>| {
+            #[cfg(test)]
+            super::work::count_decoded(1);
+            leaves.push_value(key.join(), value);
+            true
+        };
+        match kind {
+            Kind::Account => {
+                section.scan_accounts(&B256::ZERO, |key, value, _| push(key, value))?
+            }
+            Kind::Slot => section.scan_slots(&B256::ZERO, push)?,
+        };
+        Ok(())
     }
 
     /// Inline storage that has no changes.

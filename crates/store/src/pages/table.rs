@@ -17,9 +17,11 @@
 
 use std::ops::Range;
 
+use alloy_primitives::B256;
 use larkspur_trie::{Malformed, NodeRef, Path, Subtree};
 use twox_hash::XxHash3_64;
 
+use super::plain::Nibbles;
 use super::record::Heading;
 use crate::codec::{
     put_bytes_with, put_node, put_number, put_path, require, take, take_byte, take_bytes,
@@ -33,6 +35,16 @@ const WHOLE_PAGE: u8 = 18;
 
 /// The end of a section among the leaves, in three bytes, and its checksum.
 type Place = [u8; 7];
+
+#[inline(always)]
+fn end_of(&[low, middle, high, ..]: &Place) -> u32 {
+    u32::from_le_bytes([low, middle, high, 0])
+}
+
+#[inline(always)]
+fn checksum_of(&[.., a, b, c, d]: &Place) -> Checksum {
+    [a, b, c, d]
+}
 
 /// As strong as the checksums of a file system. The record's own has 64 bits, and every scrub checks that.
 pub(super) type Checksum = [u8; 4];
@@ -58,6 +70,7 @@ pub(super) fn row_bytes(path: &Path, page: &Path) -> usize {
     size_of::<Place>() + 33 + path_bytes
 }
 
+#[inline(always)]
 fn put_row(path: &Path, node: Option<&NodeRef>, page: &Path, out: &mut Vec<u8>) {
     match (node, path.depth() - page.depth()) {
         (None, _) => {
@@ -160,16 +173,59 @@ impl<'a> Table<'a> {
         self.has_checksums() && parts.is_some_and(|(table, sum)| checksum(table) == *sum)
     }
 
+    #[inline]
+    fn places_and_rows(&self) -> Result<(&'a [Place], &'a [u8]), Malformed> {
+        let mut contents = self.contents.ok_or(Malformed)?;
+        if contents.is_empty() {
+            return Ok((&[], &[WHOLE_PAGE]));
+        }
+        let count = take_number(&mut contents)? as usize;
+        Ok((take(&mut contents, count * size_of::<Place>())?.as_chunks().0, contents))
+    }
+
+    /// What [`Self::rows`] returns, if the page is [plain](super::plain) and its delta is hashed.
+    #[inline]
+    pub(super) fn plain_sections(
+        &self,
+        leaf_bytes: usize,
+        delta: &Delta<'_>,
+    ) -> Option<PlainSections> {
+        let (places, rows) = self.places_and_rows().ok().filter(|_| delta.is_hashed())?;
+        let mut sections = PlainSections {
+            is_one: rows == [WHOLE_PAGE],
+            present: Nibbles::default(),
+            listed: Nibbles::default(),
+            nodes: [B256::ZERO.into(); 16],
+            leaves: [const { 0..0 }; 16],
+            checksums: Default::default(),
+        };
+        if sections.is_one {
+            sections.leaves[0] = 0..leaf_bytes as u32;
+            let is_plain = places.is_empty() && matches!(delta.rows, [] | [WHOLE_PAGE]);
+            return is_plain.then_some(sections);
+        }
+        let (stored, listed) = (child_rows(rows)?, child_rows(delta.rows)?);
+        let mut start = 0;
+        for ([child, hash @ ..], place) in stored.iter().zip(places) {
+            let child = usize::from(*child);
+            sections.present.add(child);
+            sections.nodes[child] = B256::from(hash).into();
+            sections.leaves[child] = start..Some(end_of(place)).filter(|end| *end > start)?;
+            sections.checksums[child] = checksum_of(place);
+            start = end_of(place);
+        }
+        for [child, hash @ ..] in listed {
+            sections.listed.add((*child).into());
+            sections.nodes[usize::from(*child)] = B256::from(hash).into();
+        }
+        sections.present = sections.present.and(sections.listed);
+        let is_sound = stored.len() == places.len() && start as usize == leaf_bytes;
+        (is_sound && stored.len() > 1).then_some(sections)
+    }
+
     /// The sections of the page, ascending, given its `delta` and that the base has `leaf_bytes` after this table.
     pub(super) fn rows(&self, leaf_bytes: usize, delta: &Delta<'_>) -> Result<Vec<Row>, Malformed> {
-        let mut contents = self.contents.ok_or(Malformed)?;
-        let mut places: &[Place] = &[];
-        if contents.is_empty() {
-            contents = &[WHOLE_PAGE];
-        } else {
-            let count = take_number(&mut contents)? as usize;
-            places = take(&mut contents, count * size_of::<Place>())?.as_chunks().0;
-        }
+        let (mut places, mut contents) = self.places_and_rows()?;
         let mut rows = Vec::<Row>::with_capacity(places.len() + 1);
         let mut listed = delta.rows;
         let mut next_listed = || match listed.is_empty() {
@@ -181,9 +237,7 @@ impl<'a> Table<'a> {
         while !contents.is_empty() {
             let (path, node) = take_row(&mut contents, &self.heading)?;
             let (end, checksum) = match places.split_off_first() {
-                Some(&[low, middle, high, a, b, c, d]) => {
-                    (u32::from_le_bytes([low, middle, high, 0]), Some([a, b, c, d]))
-                }
+                Some(place) => (end_of(place), Some(checksum_of(place))),
                 None => (leaf_bytes as u32, None),
             };
             require(start < end && node.is_some())?;
@@ -219,6 +273,28 @@ impl<'a> Table<'a> {
         require(are_apart && start as usize == leaf_bytes && places.is_empty())?;
         Ok(rows)
     }
+}
+
+/// Each of `rows` as a nibble and a hash, if they all are such, and ascend.
+#[inline]
+fn child_rows(rows: &[u8]) -> Option<&[[u8; 33]]> {
+    let (rows, []) = rows.as_chunks::<33>() else { return None };
+    let are_children = rows.is_sorted_by(|a, b| a[0] < b[0])
+        && rows.last().is_none_or(|last| last[0] < PATH_AND_NODE);
+    are_children.then_some(rows)
+}
+
+/// The sections of a plain page, by their nibbles.
+pub(super) struct PlainSections {
+    /// Whether the whole page is one section. That has the index zero, and only its `leaves` are filled in.
+    pub is_one: bool,
+    /// The sections that there are, and those of them that the delta has rows for.
+    pub present: Nibbles,
+    pub listed: Nibbles,
+    pub nodes: [NodeRef; 16],
+    /// Where the base's leaves of each are among all of them, and the checksums of those.
+    pub leaves: [Range<u32>; 16],
+    pub checksums: [Checksum; 16],
 }
 
 /// A section of a page as it is now.
@@ -302,15 +378,25 @@ impl<'a> Delta<'a> {
 
     /// Appends its body, with those of the page's `rows` that differ from the base.
     pub(super) fn put(&self, rows: &[Row], out: &mut Vec<u8>) {
+        let differs = |row: &&Row| {
+            row.state != State::Stored && (row.node.is_some() || !row.leaves.is_empty())
+        };
+        self.put_with(rows.iter().filter(differs).map(|row| (row.path, row.node.as_ref())), out);
+    }
+
+    /// The same with these very `rows`.
+    #[inline]
+    pub(super) fn put_with<'n>(
+        &self,
+        rows: impl Iterator<Item = (Path, Option<&'n NodeRef>)>,
+        out: &mut Vec<u8>,
+    ) {
         self.heading.put(out);
         out.extend(self.base_tag);
         put_number((self.grown_bytes << 1 ^ self.grown_bytes >> 31) as u32 as usize, out);
         put_bytes_with(out, |out| {
-            let differs = |row: &&Row| {
-                row.state != State::Stored && (row.node.is_some() || !row.leaves.is_empty())
-            };
-            for row in rows.iter().filter(differs) {
-                put_row(&row.path, row.node.as_ref(), &self.heading.path, out);
+            for (path, node) in rows {
+                put_row(&path, node, &self.heading.path, out);
             }
         });
         out.extend_from_slice(self.changes);

@@ -44,6 +44,19 @@ pub(crate) struct PageChange {
     pub revert: Option<Range<usize>>,
 }
 
+impl PageChange {
+    /// That `page` gets a new delta.
+    pub(super) fn of_delta(
+        page: &IndexedPage,
+        node: NodeRef,
+        record: Range<usize>,
+        revert: Range<usize>,
+    ) -> Self {
+        let content = Content::Page { node, base: Some(page.stored.base()), record };
+        Self { tree: page.tree, path: page.path, content, revert: Some(revert) }
+    }
+}
+
 /// The new hash of a branch of the index.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct BranchChange {

@@ -111,10 +111,14 @@ impl Draft {
         let mut changes = Vec::new();
         let entries = (&self.before[..], self.page.entries());
         encode_changes(self.page.kind(), self.page.buffer(), entries, &mut changes)?;
-        let mut whole = Self::for_base(planner, indexed)?;
-        whole.before = whole.page.entries().to_vec();
-        whole.page.apply(&changes)?;
-        Ok(whole)
+        Self::for_base(planner, indexed)?.apply(&changes)
+    }
+
+    /// Applies all its edits, as encoded `changes`.
+    pub(super) fn apply(mut self, changes: &[u8]) -> Result<Self> {
+        self.before = self.page.entries().to_vec();
+        self.page.apply(changes)?;
+        Ok(self)
     }
 
     /// For all that is under `cell`, which is at `place`, with the leaves of the pages that are
@@ -173,8 +177,20 @@ impl Draft {
     }
 }
 
+/// Whether a page may have a delta that is `added_bytes` longer, and under which it has lost so much since its base.
+pub(super) fn may_have_delta(
+    planner: &Planner<'_>,
+    page: &IndexedPage,
+    added_bytes: usize,
+    lost_bytes: u64,
+) -> bool {
+    let has_lost_much =
+        planner.layout == Layout::Usual && lost_bytes > page.stored.base().bytes() / LOST_DIVISOR;
+    !has_lost_much && takes_delta(planner, page, added_bytes)
+}
+
 /// Whether the delta of a page has room for `bytes` more.
-fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool {
+pub(super) fn takes_delta(planner: &Planner<'_>, page: &IndexedPage, bytes: usize) -> bool {
     let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes()) + bytes as u64;
     let page_bytes = page.stored.bytes() as usize + bytes;
     let base_bytes = page.stored.base().bytes();
@@ -256,10 +272,7 @@ pub(super) fn write_deltas(
         let indexed = *delta.indexed();
         let added_bytes =
             delta.edit((&draft.page, &draft.before), &out.reverts[revert.clone()], &mut scratch)?;
-        let has_lost_much = planner.layout == Layout::Usual
-            && delta.lost_bytes() > indexed.stored.base().bytes() / LOST_DIVISOR;
-        if has_lost_much
-            || !takes_delta(planner, &indexed, added_bytes)
+        if !may_have_delta(planner, &indexed, added_bytes, delta.lost_bytes())
             || !hasher.add(delta, planner.log)?
         {
             out.reverts.truncate(revert.start);
@@ -272,10 +285,8 @@ pub(super) fn write_deltas(
     let nodes = hasher.finish(&mut deltas);
     out.records.reserve(deltas.iter().map(|delta| delta.record_bytes()).sum());
     for ((delta, revert), node) in deltas.into_iter().zip(reverts).zip(nodes) {
-        let IndexedPage { tree, path, stored, .. } = *delta.indexed();
         let record = delta.put(node, &mut out.records);
-        let content = Content::Page { node, base: Some(stored.base()), record };
-        out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
+        out.pages.push(PageChange::of_delta(delta.indexed(), node, record, revert));
     }
     Ok(())
 }

@@ -4,7 +4,8 @@
 //!    Large blocks become several (`portions`).
 //! 2. `plan`: the pages under those spans are read and edited (`draft`), each account's storage and
 //!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). Where the store
-//!    has nothing yet, pages that came packed are taken as they are (`graft`). This changes nothing, and yields [`Changes`].
+//!    has nothing yet, pages that came packed are taken as they are (`graft`). Most pages of a block take a flat pass
+//!    instead (`plain`). This changes nothing, and yields [`Changes`].
 //! 3. `writer`: the changes are appended to the log under one commit record, and become the next
 //!    version of the index. What they replace goes to the `undo_log`.
 //!
@@ -20,6 +21,7 @@ mod holes;
 mod locate;
 mod loss;
 mod owed;
+mod plain;
 mod plan;
 mod planner;
 mod portions;

@@ -1,6 +1,7 @@
 //! What every step of a plan reads, and the steps that are the same for accounts and for storage.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use alloy_primitives::B256;
@@ -17,7 +18,7 @@ use super::writer::Writer;
 use crate::code::NewCode;
 use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::debts::Debts;
-use crate::files::Log;
+use crate::files::{Log, PartReader};
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
@@ -50,6 +51,8 @@ pub(super) struct Planner<'a> {
     /// The most that the records and reverts of its drafts may take, and what they have taken so far.
     pub limit_bytes: usize,
     pub drafted_bytes: AtomicUsize,
+    /// See [`Self::plain_reader`].
+    pub reader: OnceLock<Option<PartReader<'a>>>,
 }
 
 impl<'a> Planner<'a> {
@@ -69,7 +72,21 @@ impl<'a> Planner<'a> {
             merges: BTreeSet::new(),
             limit_bytes: usize::MAX,
             drafted_bytes: AtomicUsize::new(0),
+            reader: OnceLock::new(),
         }
+    }
+
+    /// What the [flat pass](super::plain) reads with, if this write is one of blocks that may take it.
+    pub(super) fn plain_reader(&self) -> Option<&PartReader<'a>> {
+        let reader = self.reader.get_or_init(|| {
+            let is_usual = self.roots != StorageRoots::Named
+                && self.layout == Layout::Usual
+                && self.has_all_debts
+                && self.orphans.is_empty()
+                && self.rewrites.is_empty();
+            is_usual.then(|| PartReader::new(self.log, self.options.maps_files))
+        });
+        reader.as_ref()
     }
 
     /// Has the next attempt write each of these branches afresh, from all the leaves under it.
@@ -152,11 +169,16 @@ impl<'a> Planner<'a> {
         let before = out.bytes();
         write_deltas(drafts, self, out)?;
         write_drafts(drafts, self.options, out)?;
-        self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);
+        self.count_drafted(out.bytes() - before)
+    }
+
+    /// Counts `bytes` of records and reverts against its limit.
+    pub(super) fn count_drafted(&self, bytes: usize) -> Result<()> {
+        self.drafted_bytes.fetch_add(bytes, Ordering::Relaxed);
         self.check_size()
     }
 
-    fn check_size(&self) -> Result<()> {
+    pub(super) fn check_size(&self) -> Result<()> {
         if self.drafted_bytes.load(Ordering::Relaxed) > self.limit_bytes {
             return Err(Error::TooLarge);
         }

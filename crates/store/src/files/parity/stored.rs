@@ -226,6 +226,10 @@ impl File for Protected {
         self.file.rewrite(bytes, offset)
     }
 
+    fn map(&self) -> Option<crate::files::FileMap> {
+        self.file.map()
+    }
+
     fn is_cached(&self, offset: u64) -> bool {
         self.file.is_cached(offset)
     }
