@@ -53,3 +53,20 @@ pub(crate) fn map_on_cores<T: Sync, R: Send + Sync>(
     });
     results.into_iter().map(|result| result.into_inner().expect("each item was taken")).collect()
 }
+
+/// Does `work` on this thread, and `other` on the pool meanwhile if it `is_large`.
+pub(crate) fn beside<R, S: Send>(
+    is_large: bool,
+    other: impl FnOnce() -> S + Send,
+    work: impl FnOnce() -> R,
+) -> (S, R) {
+    if !is_large || rayon::current_num_threads() == 1 {
+        return (other(), work());
+    }
+    let mut done = None;
+    let result = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| done = Some(other()));
+        work()
+    });
+    (done.expect("the scope has waited for it"), result)
+}

@@ -51,6 +51,9 @@ struct Args {
     /// The memory for deltas, with that of the history and the write, in MiB. A node gives them 8/15 of its shared memory.
     #[arg(long, default_value_t = 452)]
     delta_mib: usize,
+    /// Read pages through maps of the files. The peak memory then counts the files that have been read.
+    #[arg(long)]
+    map: bool,
     /// Before each run, drop all but this share of the store from the page cache. The newest files stay.
     #[arg(long)]
     cached: Option<f64>,
@@ -121,7 +124,9 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
     let write_bytes = args.write_mib << 20;
     let began = Instant::now();
     let delta_bytes = args.delta_mib << 20;
-    let options = Options { retained_roots, write_bytes, delta_bytes, ..Options::default() };
+    let maps_files = args.map;
+    let options =
+        Options { retained_roots, write_bytes, delta_bytes, maps_files, ..Options::default() };
     let mut store = Store::open(dir, options)?;
     println!("opened in {:.2?}, {}", began.elapsed(), in_use(dir)?);
     let validators = Validators::new(scenario.seed, &scenario.chain);

@@ -25,6 +25,7 @@ use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::{Records, deltas_in};
 use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};
+use crate::cores::beside;
 use crate::{Error, Result};
 
 /// So many places of damage are remembered. Any others are met again once those are mended.
@@ -199,14 +200,21 @@ impl Log {
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
+        let is_large = records.is_large();
         let parts = records.seal_in_parts(self.salt, start);
         self.deltas.append(deltas_in(&parts, start), LogPosition { offset: end, ..start });
         let offset = start.offset.into();
         let mut appends = parity.lock_appends();
-        self.note_failure(appends.push(&parts, queued.is_some()))?;
-        let written = match queued {
-            Some(cache) => head.queue_append(parts, offset, cache),
-            None => head.write_parts(parts, offset),
+        let written = if let Some(cache) = queued {
+            self.note_failure(appends.push(&parts, true))?;
+            head.queue_append(parts, offset, cache)
+        } else {
+            let appends = &mut *appends;
+            let protect = || appends.push(&parts, false);
+            let (protected, written) =
+                beside(is_large, protect, || head.write_parts(&parts, offset));
+            self.note_failure(protected)?;
+            written
         };
         self.note_failure(written.map_err(Error::from))?;
         let mut tail = self.tail.lock();

@@ -3,12 +3,17 @@
 //! A record's checksum is computed where it is made, while it is in that core's cache. From then on
 //! only its frame is touched, until it is copied for the device.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use alloy_primitives::Bytes as Buffer;
+use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 use super::record::{FRAME_BYTES, LogPosition, RecordKind, seal_frame, unsealed_frame};
+
+/// Records of this size that a block has made take about a millisecond to seal, and as long for their parity.
+const LARGE_BYTES: usize = 4 << 20;
 
 /// Records that are to be written together.
 #[derive(Debug, Default)]
@@ -92,12 +97,17 @@ impl Part {
 
     /// Its bytes.
     pub fn into_vec(self) -> Vec<u8> {
-        if let Bytes::Own(bytes) = self.0 {
-            return bytes;
+        if let Bytes::Own(bytes) = self.0 { bytes } else { self.bytes().into_owned() }
+    }
+
+    /// The same, which are copied only if they are shared.
+    pub(super) fn bytes(&self) -> Cow<'_, [u8]> {
+        if let Bytes::Own(bytes) = &self.0 {
+            return bytes.into();
         }
         let mut bytes = vec![0; self.len()];
         self.copy_to(0, &mut bytes);
-        bytes
+        bytes.into()
     }
 
     /// The whole records `within` it.
@@ -255,6 +265,12 @@ impl Records {
         self.earlier_bytes + self.last.len()
     }
 
+    /// Whether appending them is worth other cores. Shared records have their frames apart, and are queued as a rule.
+    pub(super) fn is_large(&self) -> bool {
+        let own = self.earlier.iter().filter(|part| matches!(part.0, Bytes::Own(_)));
+        own.map(Part::len).sum::<usize>() >= LARGE_BYTES
+    }
+
     pub(crate) fn reserve(&mut self, bytes: usize) {
         self.last.reserve(bytes);
     }
@@ -281,10 +297,19 @@ impl Records {
 
     /// The same, in parts that follow each other.
     pub(super) fn seal_in_parts(self, salt: u64, mut start: LogPosition) -> Vec<Part> {
+        let is_large = self.is_large();
         let mut parts = Vec::from_iter(self.into_parts());
+        let mut placed = Vec::with_capacity(parts.len());
         for part in &mut parts {
-            part.seal(salt, start);
-            start = start.after(part.len() as u64);
+            let len = part.len() as u64;
+            placed.push((part, start));
+            start = start.after(len);
+        }
+        let seal = |(part, start): (&mut Part, LogPosition)| part.seal(salt, start);
+        if is_large {
+            placed.into_par_iter().for_each(seal);
+        } else {
+            placed.into_iter().for_each(seal);
         }
         parts
     }

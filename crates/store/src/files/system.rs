@@ -114,8 +114,8 @@ pub trait File: Send + Sync {
 
     /// Writes `parts` one after another at `offset`. Joining them first would double the memory that a
     /// large block takes.
-    fn write_parts(&self, parts: Vec<Part>, mut offset: u64) -> io::Result<()> {
-        for part in parts.into_iter().map(Part::into_vec).filter(|part| !part.is_empty()) {
+    fn write_parts(&self, parts: &[Part], mut offset: u64) -> io::Result<()> {
+        for part in parts.iter().map(Part::bytes).filter(|part| !part.is_empty()) {
             self.write_at(&part, offset)?;
             offset += part.len() as u64;
         }
@@ -125,7 +125,7 @@ pub trait File: Send + Sync {
     /// Appends large `parts`, and need not wait for that. `offset` is the end of the file,
     /// which must not have been renamed, since it may be opened a second time.
     fn queue_append(&self, parts: Vec<Part>, offset: u64, _: Cache) -> io::Result<()> {
-        self.write_parts(parts, offset)
+        self.write_parts(&parts, offset)
     }
 
     /// Makes the file take `len` bytes of the disk, without writing them.

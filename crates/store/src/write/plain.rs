@@ -304,3 +304,6 @@ impl<'a> Accounts<'a> {
         changes
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -183,7 +183,7 @@ fn finish(
     Ok((changes, meta))
 }
 
-fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
+pub(super) fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let mut changes = Changes::default();
     let mut targets = Vec::new();
     // A larger write is made in parts.

@@ -246,7 +246,7 @@ impl File for Protected {
         self.file.write_at(bytes, offset)
     }
 
-    fn write_parts(&self, parts: Vec<Part>, offset: u64) -> io::Result<()> {
+    fn write_parts(&self, parts: &[Part], offset: u64) -> io::Result<()> {
         self.file.write_parts(parts, offset)
     }
 

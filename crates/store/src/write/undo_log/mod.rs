@@ -36,6 +36,7 @@ pub(crate) struct UndoLog {
     folder: Folder,
     /// What each file begins with.
     identity: Header,
+    options: Options,
     file_bytes: u64,
     /// Oldest first.
     files: VecDeque<UndoFile>,
@@ -73,6 +74,7 @@ impl UndoLog {
             folder: log.folder().clone(),
             identity: log.header(LogPosition::default()),
             file_bytes: (options.slack_bytes / FILE_DIVISOR).min(MAX_FILE_BYTES),
+            options: options.clone(),
             files: VecDeque::new(),
             head: None,
             roots: VecDeque::new(),
@@ -149,7 +151,9 @@ impl UndoLog {
             return;
         }
 
-        let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
+        let Some(undoing) = Undoing::of((index, &self.options), changes, start) else {
+            return self.clear();
+        };
         let left = head.filter(|head| commit.meta.position.head() != Some(head));
         let viewed = self.pivot_view.filter(|(_, version)| *version == index.version());
         let summary = Summary {

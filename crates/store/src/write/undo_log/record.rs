@@ -6,14 +6,19 @@
 //!
 //! It is worked out from the write's plan, and from the index as that is before the write.
 
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use alloy_rlp::{Decodable, Encodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Malformed, Path, Tree, shared_nibbles};
 
+use crate::Options;
 use crate::codec::{
     put_bytes, put_location, put_node, put_number, put_path, put_tree, require, take_byte,
     take_bytes, take_location, take_node, take_number, take_path, take_tree,
 };
+use crate::cores::{BLOCK_PAGES_A_CORE, map_on_cores};
 use crate::files::LogPosition;
 use crate::index::{Cell, Earlier, Index, Subtree};
 use crate::pages::{IndexedPage, Stored};
@@ -21,6 +26,12 @@ use crate::write::changes::{Changes, PageChange};
 
 /// Pages whose cells are brought into the processor's cache at a time.
 const FOUND_TOGETHER: usize = 64;
+
+/// The pages of one part, which takes about a fifth of a millisecond.
+const PART_PAGES: usize = 512;
+
+/// About what a page takes in a record, with its revert and the branches above it.
+const BYTES_A_PAGE: usize = 192;
 
 /// A record is built in memory, and one deletion can replace millions of pages. So it names only this many
 /// more than its write has changes, which is half a megabyte.
@@ -54,60 +65,98 @@ pub(super) struct Summary {
 }
 
 /// The changes of one write, encoded.
-pub(super) struct Undoing<'a> {
-    index: &'a Index,
-    bytes: Vec<u8>,
+pub(super) struct Undoing {
+    parts: Vec<Vec<u8>>,
     /// What [`Index::pages_digest`] is after the write.
     pub pages_digest: u64,
-    /// How many more replaced pages it may name.
-    pages_left: usize,
+}
+
+/// Some neighbouring changes, which one thread encodes.
+struct Part<'a> {
+    index: &'a Index,
+    bytes: Vec<u8>,
+    /// What they add to the digest of the pages, by XOR.
+    digest: u64,
+    /// How many more replaced pages all parts may name.
+    pages_left: &'a AtomicIsize,
     /// The place of the last change.
     last: Option<(Tree, Path)>,
     /// The last subtree that is replaced outright. Changes under it need no undoing.
     replaced: Option<(Tree, Path)>,
 }
 
-impl<'a> Undoing<'a> {
+impl Undoing {
     /// For `changes` whose records are at `start`, unless they replace too many pages.
-    pub(super) fn of(index: &'a Index, changes: &Changes, start: LogPosition) -> Option<Self> {
-        let mut bytes = Vec::with_capacity(changes.reverts.len() + 128 * changes.pages.len());
-        put_number(changes.held_copies.len(), &mut bytes);
+    pub(super) fn of(
+        (index, options): (&Index, &Options),
+        changes: &Changes,
+        start: LogPosition,
+    ) -> Option<Self> {
+        let mut copies = Vec::new();
+        put_number(changes.held_copies.len(), &mut copies);
         for copy in &changes.held_copies {
-            put_stored(copy.page.stored, &mut bytes);
-            put_stored(copy.stored(start), &mut bytes);
+            put_stored(copy.page.stored, &mut copies);
+            put_stored(copy.stored(start), &mut copies);
         }
-        let mut undoing = Self {
-            index,
-            bytes,
-            pages_digest: index.pages_digest(),
-            pages_left: changes.pages.len() + MAX_EXTRA_PAGES,
-            last: None,
-            replaced: None,
-        };
         let mut pages = Vec::from_iter(&changes.pages);
         pages.sort_by_key(|page| (&page.tree, &page.path));
-        for pages in pages.chunks(FOUND_TOGETHER) {
-            index.prefetch(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
-            for PageChange { tree, path, revert, content } in pages {
-                undoing.pages_digest ^= index.digest_under(content.cell(start));
-                let revert = revert.clone().map(|at| &changes.reverts[at]);
-                undoing.add(*tree, path, revert);
+        let cores = pages.len() / BLOCK_PAGES_A_CORE;
+        let most_pages = pages.len() + MAX_EXTRA_PAGES;
+        let pages_left = AtomicIsize::new(most_pages as isize);
+        let parts = map_on_cores(cores, options, &parts(&pages), |&(last, pages)| {
+            let bytes = Vec::with_capacity(BYTES_A_PAGE * pages.len());
+            let pages_left = &pages_left;
+            let mut part = Part { index, bytes, digest: 0, pages_left, last, replaced: None };
+            for pages in pages.chunks(FOUND_TOGETHER) {
+                index.prefetch(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
+                for PageChange { tree, path, revert, content } in pages {
+                    part.digest ^= index.digest_under(content.cell(start));
+                    part.add(*tree, path, revert.clone().map(|at| &changes.reverts[at]));
+                }
             }
-        }
-        (undoing.pages_left > 0).then_some(undoing)
+            (part.bytes, part.digest)
+        });
+        let pages_digest = parts.iter().fold(index.pages_digest(), |all, (_, digest)| all ^ digest);
+        let parts = [copies].into_iter().chain(parts.into_iter().map(|(bytes, _)| bytes)).collect();
+        (pages_left.into_inner() > 0).then_some(Self { parts, pages_digest })
     }
 
     pub(super) fn put(&self, summary: &Summary, out: &mut Vec<u8>) {
         summary.encode(out);
-        out.extend_from_slice(&self.bytes);
+        out.reserve(self.parts.iter().map(Vec::len).sum());
+        for part in &self.parts {
+            out.extend_from_slice(part);
+        }
     }
+}
 
+/// Runs of the ascending `pages` that can be encoded apart, each with the place of the change before it.
+/// A run ends with a page that has a revert: its change is at its own place, and no subtree above it is replaced.
+fn parts<'a>(pages: &'a [&'a PageChange]) -> Vec<(Option<(Tree, Path)>, &'a [&'a PageChange])> {
+    let mut count = 0;
+    let is_last = |page: &&PageChange| {
+        count += 1;
+        let is_last = count >= PART_PAGES && page.revert.as_ref().is_some_and(|at| !at.is_empty());
+        if is_last {
+            count = 0;
+        }
+        is_last
+    };
+    let mut last = None;
+    let with_last = |run: &'a [&'a PageChange]| {
+        let end = run[run.len() - 1];
+        (last.replace((end.tree, end.path)), run)
+    };
+    pages.split_inclusive(is_last).map(with_last).collect()
+}
+
+impl Part<'_> {
     fn add(&mut self, tree: Tree, path: &Path, revert: Option<&[u8]>) {
         if self.replaced.is_some_and(|(of, above)| of == tree && above.leads_to(path)) {
             return;
         }
         if revert.is_some_and(<[u8]>::is_empty) {
-            self.pages_digest ^= self.index.digest_under(self.index.cell(tree, path));
+            self.digest ^= self.index.digest_under(self.index.cell(tree, path));
             return;
         }
         // The branches above the last change have been put.
@@ -131,7 +180,7 @@ impl<'a> Undoing<'a> {
         }
         let place = Path::new(path.first_key(), depth);
         self.put_change(&place, cell, revert);
-        self.pages_digest ^= self.index.digest_under(cell);
+        self.digest ^= self.index.digest_under(cell);
         self.last = Some((tree, place));
         if revert.is_none() {
             self.replaced = self.last;
@@ -153,10 +202,10 @@ impl<'a> Undoing<'a> {
 
     fn put_subtree(&mut self, cell: Cell) {
         match cell {
-            _ if self.pages_left == 0 => {}
+            _ if self.pages_left.load(Relaxed) <= 0 => {}
             Cell::Empty => self.bytes.push(EMPTY),
             Cell::Page { node, stored } => {
-                self.pages_left -= 1;
+                self.pages_left.fetch_sub(1, Relaxed);
                 self.bytes.push(PAGE);
                 put_node(&node, &mut self.bytes);
                 put_stored(stored, &mut self.bytes);
