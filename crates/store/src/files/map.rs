@@ -17,9 +17,6 @@ use memmap2::{Advice, MmapOptions, MmapRaw};
 /// The least that is mapped of a file, which may still grow. Any bytes beyond the map are read as usual.
 const LEAST_BYTES: u64 = 512 << 20;
 
-/// The processor is asked for so much of a part. It finds the rest of a longer one by itself.
-const WARMED_BYTES: usize = 4 << 10;
-
 const CACHE_LINE_BYTES: usize = 64;
 
 /// The map of one file.
@@ -43,8 +40,7 @@ impl FileMap {
     #[inline]
     pub(super) fn warm(&self, bytes: Range<usize>) {
         let first_line = bytes.start / CACHE_LINE_BYTES * CACHE_LINE_BYTES;
-        let end = bytes.end.min(bytes.start + WARMED_BYTES);
-        for offset in (first_line..end).step_by(CACHE_LINE_BYTES) {
+        for offset in (first_line..bytes.end).step_by(CACHE_LINE_BYTES) {
             guard::warm(self.0.as_ptr().wrapping_add(offset));
         }
     }

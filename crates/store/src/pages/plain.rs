@@ -29,6 +29,10 @@ const MAPPED_WHOLE_BYTES: u64 = (4 << 10) + 256;
 /// By `pread`, a base is read at once if more of its sections than this are wanted.
 const MOST_SECTION_READS: u32 = 3;
 
+/// The processor is first asked for one byte of each part, so that it walks the page tables for many at once. It finds
+/// the rest of a part of over 4 KiB by itself.
+const WARMING_STEPS: [usize; 2] = [1, 4 << 10];
+
 /// About what is read of a page.
 const USUAL_READ_BYTES: usize = 4 << 10;
 
@@ -87,12 +91,15 @@ pub(crate) struct PlainPages {
 impl PlainPages {
     /// Reads some children of each page. Each step first asks the processor for all that the next will copy.
     pub(crate) fn read(reader: &PartReader<'_>, wanted: &[Option<(IndexedPage, Nibbles)>]) -> Self {
-        for (IndexedPage { stored, .. }, children) in wanted.iter().flatten() {
-            let base = stored.base();
-            let is_whole = is_read_whole(reader, base, *children);
-            reader.warm(base, 0..if is_whole { base.bytes() as usize } else { FRONT_BYTES });
-            if let Some(delta) = stored.delta() {
-                reader.warm(delta, 0..delta.bytes() as usize);
+        for most_bytes in WARMING_STEPS {
+            for (IndexedPage { stored, .. }, children) in wanted.iter().flatten() {
+                let base = stored.base();
+                let is_whole = is_read_whole(reader, base, *children);
+                let bytes = if is_whole { base.bytes() as usize } else { FRONT_BYTES };
+                reader.warm(base, 0..bytes.min(most_bytes));
+                if let Some(delta) = stored.delta() {
+                    reader.warm(delta, 0..most_bytes.min(delta.bytes() as usize));
+                }
             }
         }
         let mut buffer = Vec::with_capacity(wanted.len() * USUAL_READ_BYTES);
@@ -102,6 +109,11 @@ impl PlainPages {
             // The kernel has just found this part of the file, so a `pread` does not wait.
             if !reader.has_maps() {
                 pages.last_mut().and_then(|it| it.take_if(|it| !it.fill(reader, &mut buffer)));
+            }
+        }
+        for most_bytes in WARMING_STEPS {
+            for page in pages.iter().flatten() {
+                page.warm_sections(reader, most_bytes);
             }
         }
         for page in &mut pages {
@@ -157,20 +169,27 @@ impl PlainPage {
         let mut sections = table.plain_sections(leaf_bytes, &delta)?;
 
         let wanted = if sections.is_one { Nibbles(1) } else { *children };
-        for at in wanted.iter() {
-            let leaves = &mut sections.leaves[at];
-            let (start, end) = (leaves.start as usize, leaves.end as usize);
-            match unread_leaves {
-                Some(first) => reader.warm(base, first + start..first + end),
-                None => {
-                    *leaves = narrow(body.end - leaf_bytes + start..body.end - leaf_bytes + end)
-                }
+        if is_whole {
+            let first = (body.end - leaf_bytes) as u32;
+            for at in wanted.iter() {
+                let leaves = &mut sections.leaves[at];
+                *leaves = first + leaves.start..first + leaves.end;
             }
         }
         let changes = delta_body.end - delta.changes.len()..delta_body.end;
         let Delta { base_tag, grown_bytes, .. } = delta;
         let indexed = *indexed;
         Some(Self { indexed, sections, wanted, changes, base_tag, grown_bytes, unread_leaves })
+    }
+
+    /// Asks the processor for the first bytes of each section that is still to be read.
+    fn warm_sections(&self, reader: &PartReader<'_>, most_bytes: usize) {
+        let Some(first) = self.unread_leaves else { return };
+        for at in self.wanted.iter() {
+            let leaves = &self.sections.leaves[at];
+            let start = first + leaves.start as usize;
+            reader.warm(self.indexed.stored.base(), start..start + leaves.len().min(most_bytes));
+        }
     }
 
     /// Reads the wanted sections, unless that has been done. Returns whether they are intact.
@@ -184,7 +203,7 @@ impl PlainPage {
             let in_record = first + leaves.start as usize..first + leaves.end as usize;
             match reader.part(self.indexed.stored.base(), in_record, buffer) {
                 Some(read) if checksum(&buffer[read.clone()]) == self.sections.checksums[at] => {
-                    *leaves = narrow(read);
+                    *leaves = read.start as u32..read.end as u32;
                 }
                 _ => return false,
             }
@@ -231,8 +250,4 @@ impl PlainPage {
         }
         Some(())
     }
-}
-
-fn narrow(range: Range<usize>) -> Range<u32> {
-    range.start as u32..range.end as u32
 }

@@ -4,12 +4,13 @@
 //! the edited ones has a debt, changes its code, or has its storage wiped or moved. It returns all other targets,
 //! which go the general way. Both ways give a page the same records.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{Account, EMPTY_ROOT, Kind, Path, Tree};
 
-use super::accounts::{NO_LINKS, write_paged_storage};
+use super::accounts::{NO_LINKS, patched, write_paged_storage};
 use super::changes::{Changes, PageChange};
 use super::draft::{Draft, Scratch, may_have_delta, takes_delta};
 use super::locate::{Target, owner};
@@ -37,9 +38,8 @@ fn keys<'a>(edits: &'a [Edit<'_>]) -> impl Iterator<Item = &'a B256> {
 
 /// Reads those pages of `targets` that the flat pass may take.
 fn read(planner: &Planner<'_>, reader: &PartReader<'_>, targets: &[Target<'_>]) -> PlainPages {
-    let is_of_one_key = |edit: &Edit<'_>| {
-        edit.span.first == edit.span.last && edit.patch.is_none() && edit.packed.is_none()
-    };
+    let is_of_one_key =
+        |edit: &Edit<'_>| edit.span.first == edit.span.last && edit.packed.is_none();
     let wanted = |target: &Target<'_>| {
         let &Target { tree, path, cell, edits, storage, .. } = target;
         let Cell::Page { node, stored } = cell else { return None };
@@ -102,7 +102,7 @@ pub(super) fn edit_plain_slots<'a>(
 /// An edited account of a plain page.
 struct Edited<'a> {
     /// As the block has it, which is without a storage root.
-    slim: &'a [u8],
+    slim: Cow<'a, [u8]>,
     /// The root of its slots, which is the old one until their edits have been hashed.
     storage_root: B256,
     storage: &'a [Edit<'a>],
@@ -149,6 +149,9 @@ pub(super) fn edit_plain_accounts<'a>(
             None => others.push(target.clone()),
         }
     }
+    if taken.is_empty() {
+        return Ok(others);
+    }
     accounts.write_storage(planner, out)?;
 
     let bytes = out.bytes();
@@ -190,6 +193,12 @@ impl<'a> Accounts<'a> {
             let mut storage = target.storage;
             for (at, edit) in (first..).zip(target.edits) {
                 let (key, slim) = leaf(edit);
+                let slim = match edit.patch {
+                    Some(patch) => {
+                        patched(self.found[at].value, patch).ok()?.unwrap_or_default().into()
+                    }
+                    None => slim.into(),
+                };
                 let count = storage.iter().take_while(|slot| owner(slot) == key).count();
                 self.add_account(planner, at, slim, storage.split_off(..count)?)?;
             }
@@ -210,7 +219,7 @@ impl<'a> Accounts<'a> {
         &mut self,
         planner: &Planner<'_>,
         at: usize,
-        slim: &'a [u8],
+        slim: Cow<'a, [u8]>,
         storage: &'a [Edit<'a>],
     ) -> Option<()> {
         let found = &self.found[at];
@@ -218,7 +227,7 @@ impl<'a> Accounts<'a> {
         let old @ (mut storage_root, old_code) = links(found.value);
         let loses_links = slim.is_empty() && (old != NO_LINKS || !storage.is_empty());
         if loses_links
-            || links(slim).1 != old_code
+            || links(&slim).1 != old_code
             || found.has_deleted_slots()
             || planner.debts.get(found.key).is_some()
         {
@@ -268,9 +277,9 @@ impl<'a> Accounts<'a> {
             }
             let start = self.values.len();
             if account.storage_root == EMPTY_ROOT {
-                self.values.extend_from_slice(account.slim);
+                self.values.extend_from_slice(&account.slim);
             } else {
-                Account::with_storage_root(account.slim, &account.storage_root, &mut slim);
+                Account::with_storage_root(&account.slim, &account.storage_root, &mut slim);
                 self.values.extend_from_slice(&slim);
             }
             account.value = start..self.values.len();
