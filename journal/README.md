@@ -121,6 +121,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The store of format 13: the design](the-store-of-format-13.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)
+- [A flat pass for blocks](a-flat-pass-for-blocks.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)

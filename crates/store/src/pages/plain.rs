@@ -1,7 +1,7 @@
 //! *Plain* pages, which are nearly all that hashed keys make: one section, or a branch whose children are the sections.
 //!
 //! A block's changes to those take a flat pass. The pages of a chunk are read into one buffer, their changes are merged
-//! as bytes (`edit`), and their sections go into one hasher (`deltas`). Nothing is allocated for a page.
+//! as bytes (`edit`), and their sections go into one hasher (`deltas`). No page is decoded.
 //!
 //! Nothing here reports an error. A page that is not plain, or that fails a check, is left to the general path.
 

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, Options, Result, Store};
-use larkspur_trie::Proven;
+use larkspur_trie::{Proven, Tree};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
+use crate::layout::{change, commit, key};
 use crate::mending::for_each_bad_record;
 use crate::world::{self, Summary, World, in_case, open_checked, options};
 
@@ -295,4 +296,29 @@ fn the_undo_log_keeps_the_newest_roots_that_the_size_limit_has_room_for() {
         was_cut_short |= (3..store.reader().held().len()).contains(&restored);
     }
     assert!(was_cut_short);
+}
+
+#[test]
+fn the_root_before_a_block_of_thousands_of_pages_outlasts_a_stop() {
+    let slots = |count| (0..count).map(key);
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    commit(&mut store, (0..8).map(|at| change(key(at), slots(8_000), &[7; 32])));
+    let root = store.root();
+    let trees = Vec::from_iter((0..8).map(|at| Tree::Storage(key(at))).chain([Tree::Accounts]));
+    let read_all = |view| Vec::from_iter(trees.iter().map(|tree| world::read(&view, *tree)));
+    let before = read_all(store.reader().at(&root).unwrap());
+
+    // Its record is encoded in parts. Some trees get deltas, some have pages split, and one is emptied.
+    commit(
+        &mut store,
+        (0..8).map(|at| match at {
+            0 => change(key(at), slots(8_000), &[]),
+            1 | 2 => change(key(at), slots(16_000).step_by(2), &[8; 32]),
+            _ => change(key(at), slots(1_500), &[9]),
+        }),
+    );
+    store.close().unwrap();
+    let store = disk.open_store(options()).unwrap();
+    assert!(read_all(store.reader().at(&root).unwrap()) == before);
 }
