@@ -130,9 +130,12 @@ impl Undoing {
     }
 }
 
-/// Runs of the ascending `pages` that can be encoded apart, each with the place of the change before it.
+/// The place of the change before some pages, and those pages.
+type Run<'a> = (Option<(Tree, Path)>, &'a [&'a PageChange]);
+
+/// Runs of the ascending `pages` that can be encoded apart.
 /// A run ends with a page that has a revert: its change is at its own place, and no subtree above it is replaced.
-fn parts<'a>(pages: &'a [&'a PageChange]) -> Vec<(Option<(Tree, Path)>, &'a [&'a PageChange])> {
+fn parts<'a>(pages: &'a [&'a PageChange]) -> Vec<Run<'a>> {
     let mut count = 0;
     let is_last = |page: &&PageChange| {
         count += 1;
