@@ -17,7 +17,7 @@ pub(crate) use self::deltas::PlainDeltas;
 pub(crate) use self::edit::{Found, InlineEdit, InlineEdits, LeafEdit};
 use super::holes::Holes;
 use super::open::{FRONT_BYTES, WHOLE_BYTES};
-use super::record::in_todays_shape;
+use super::record::{Heading, in_todays_shape};
 use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, PlainSections, Table, Tag, checksum};
@@ -28,10 +28,6 @@ const MAPPED_WHOLE_BYTES: u64 = (4 << 10) + 256;
 
 /// By `pread`, a base is read at once if more of its sections than this are wanted.
 const MOST_SECTION_READS: u32 = 3;
-
-/// The processor is first asked for one byte of each part, so that it walks the page tables for many at once. It finds
-/// the rest of a part of over 4 KiB by itself.
-const WARMING_STEPS: [usize; 2] = [1, 4 << 10];
 
 /// About what is read of a page.
 const USUAL_READ_BYTES: usize = 4 << 10;
@@ -91,15 +87,12 @@ pub(crate) struct PlainPages {
 impl PlainPages {
     /// Reads some children of each page. Each step first asks the processor for all that the next will copy.
     pub(crate) fn read(reader: &PartReader<'_>, wanted: &[Option<(IndexedPage, Nibbles)>]) -> Self {
-        for most_bytes in WARMING_STEPS {
-            for (IndexedPage { stored, .. }, children) in wanted.iter().flatten() {
-                let base = stored.base();
-                let is_whole = is_read_whole(reader, base, *children);
-                let bytes = if is_whole { base.bytes() as usize } else { FRONT_BYTES };
-                reader.warm(base, 0..bytes.min(most_bytes));
-                if let Some(delta) = stored.delta() {
-                    reader.warm(delta, 0..most_bytes.min(delta.bytes() as usize));
-                }
+        for (IndexedPage { stored, .. }, children) in wanted.iter().flatten() {
+            let base = stored.base();
+            let is_whole = is_read_whole(reader, base, *children);
+            reader.warm(base, 0..if is_whole { base.bytes() as usize } else { FRONT_BYTES });
+            if let Some(delta) = stored.delta() {
+                reader.warm(delta, 0..delta.bytes() as usize);
             }
         }
         let mut buffer = Vec::with_capacity(wanted.len() * USUAL_READ_BYTES);
@@ -111,10 +104,8 @@ impl PlainPages {
                 pages.last_mut().and_then(|it| it.take_if(|it| !it.fill(reader, &mut buffer)));
             }
         }
-        for most_bytes in WARMING_STEPS {
-            for page in pages.iter().flatten() {
-                page.warm_sections(reader, most_bytes);
-            }
+        for page in pages.iter().flatten() {
+            page.warm_sections(reader);
         }
         for page in &mut pages {
             page.take_if(|page| !page.fill(reader, &mut buffer));
@@ -140,55 +131,55 @@ impl PlainPage {
         (indexed, children): &(IndexedPage, Nibbles),
         buffer: &mut Vec<u8>,
     ) -> Option<Self> {
-        let whole_body = |record, kind, buffer: &mut Vec<u8>| {
-            let body = reader.body(record, kind, buffer)?;
-            in_todays_shape(buffer, body.clone(), body.end).ok()
-        };
         let base = indexed.stored.base();
         let is_whole = is_read_whole(reader, base, *children);
         let body = match is_whole {
-            true => whole_body(base, RecordKind::Page, buffer)?,
+            true => reader.body(base, RecordKind::Page, buffer)?,
             false => reader.front(base, FRONT_BYTES, buffer)?,
         };
-        let delta_body = match indexed.stored.delta() {
-            Some(delta) => whole_body(delta, RecordKind::Delta, buffer)?,
-            None => 0..0,
-        };
+        let mut delta_body = 0..0;
+        if let Some(delta) = indexed.stored.delta() {
+            let body = reader.body(delta, RecordKind::Delta, buffer)?;
+            delta_body = in_todays_shape(buffer, body.clone(), body.end).ok()?;
+        }
 
         let mut front = &buffer[body.clone()];
         Holes::skip(&mut front).ok()?;
-        let table = Table::of(front).ok().filter(|table| is_whole || table.is_intact(front))?;
+        let mut unread_leaves = None;
+        let (heading, mut sections) = if RecordKind::released(&buffer[..body.start]).is_some() {
+            let heading = Heading::take(&mut front).ok()?;
+            (heading, PlainSections::of_released(&heading, front, body.end - front.len())?)
+        } else {
+            let table = Table::of(front).ok().filter(|table| is_whole || table.is_intact(front))?;
+            let read_bytes = front.len().checked_sub(table.bytes)?;
+            if is_whole {
+                (table.heading, table.plain_sections(body.end - read_bytes..body.end)?)
+            } else {
+                let first = *unread_leaves.insert(FRONT_BYTES - read_bytes);
+                (table.heading, table.plain_sections(0..base.bytes() as usize - first)?)
+            }
+        };
         let delta = match indexed.stored.delta() {
             Some(_) => Delta::of(&buffer[delta_body.clone()]).ok()?,
-            None => Delta::empty(table.heading),
+            None => Delta::empty(heading),
         };
-        indexed.check(&table.heading, &delta).ok()?;
-        let read_leaf_bytes = front.len().checked_sub(table.bytes)?;
-        let unread_leaves = (!is_whole).then(|| FRONT_BYTES - read_leaf_bytes);
-        let leaf_bytes = unread_leaves.map_or(read_leaf_bytes, |at| base.bytes() as usize - at);
-        let mut sections = table.plain_sections(leaf_bytes, &delta)?;
+        indexed.check(&heading, &delta).ok()?;
+        sections.update(&delta)?;
 
         let wanted = if sections.is_one { Nibbles(1) } else { *children };
-        if is_whole {
-            let first = (body.end - leaf_bytes) as u32;
-            for at in wanted.iter() {
-                let leaves = &mut sections.leaves[at];
-                *leaves = first + leaves.start..first + leaves.end;
-            }
-        }
         let changes = delta_body.end - delta.changes.len()..delta_body.end;
         let Delta { base_tag, grown_bytes, .. } = delta;
         let indexed = *indexed;
         Some(Self { indexed, sections, wanted, changes, base_tag, grown_bytes, unread_leaves })
     }
 
-    /// Asks the processor for the first bytes of each section that is still to be read.
-    fn warm_sections(&self, reader: &PartReader<'_>, most_bytes: usize) {
+    /// Asks the processor for each section that is still to be read.
+    fn warm_sections(&self, reader: &PartReader<'_>) {
         let Some(first) = self.unread_leaves else { return };
         for at in self.wanted.iter() {
             let leaves = &self.sections.leaves[at];
             let start = first + leaves.start as usize;
-            reader.warm(self.indexed.stored.base(), start..start + leaves.len().min(most_bytes));
+            reader.warm(self.indexed.stored.base(), start..start + leaves.len());
         }
     }
 
@@ -231,7 +222,8 @@ impl PlainPage {
     fn run<'a>(&self, section: usize, buffer: &'a [u8]) -> Run<'a> {
         assert!(self.wanted.0 >> section & 1 == 1, "no leaf is used before it has been checked");
         let Range { start, end } = self.sections.leaves[section];
-        Run::of(&self.indexed.path, Value::within(buffer, start as usize..end as usize))
+        // In formats 10 to 12 its first key may share all of its path, and not only the page's.
+        Run::of(&self.path_of(section), Value::within(buffer, start as usize..end as usize))
     }
 
     /// Adds to `found` what it has at each of the ascending `keys`, which lie in the sections that were read.

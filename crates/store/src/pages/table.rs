@@ -27,6 +27,7 @@ use crate::codec::{
     put_bytes_with, put_node, put_number, put_path, require, take, take_byte, take_bytes,
     take_hash, take_node, take_number, take_path,
 };
+use crate::released;
 
 /// A row starts with one of these, or with the nibble of a child of the page's path, whose hash then follows.
 const PATH_AND_NODE: u8 = 16;
@@ -183,44 +184,28 @@ impl<'a> Table<'a> {
         Ok((take(&mut contents, count * size_of::<Place>())?.as_chunks().0, contents))
     }
 
-    /// What [`Self::rows`] returns, if the page is [plain](super::plain) and its delta is hashed.
+    /// The sections of the base, if it is [plain](super::plain). `leaves` is where its leaves are.
     #[inline]
-    pub(super) fn plain_sections(
-        &self,
-        leaf_bytes: usize,
-        delta: &Delta<'_>,
-    ) -> Option<PlainSections> {
-        let (places, rows) = self.places_and_rows().ok().filter(|_| delta.is_hashed())?;
-        let mut sections = PlainSections {
-            is_one: rows == [WHOLE_PAGE],
-            present: Nibbles::default(),
-            listed: Nibbles::default(),
-            nodes: [B256::ZERO.into(); 16],
-            leaves: [const { 0..0 }; 16],
-            checksums: Default::default(),
-        };
+    pub(super) fn plain_sections(&self, leaves: Range<usize>) -> Option<PlainSections> {
+        let (places, rows) = self.places_and_rows().ok()?;
+        let (first, last_end) = (leaves.start as u32, leaves.end as u32);
+        let mut sections = PlainSections::new(rows == [WHOLE_PAGE]);
         if sections.is_one {
-            sections.leaves[0] = 0..leaf_bytes as u32;
-            let is_plain = places.is_empty() && matches!(delta.rows, [] | [WHOLE_PAGE]);
-            return is_plain.then_some(sections);
+            sections.leaves[0] = first..last_end;
+            return places.is_empty().then_some(sections);
         }
-        let (stored, listed) = (child_rows(rows)?, child_rows(delta.rows)?);
-        let mut start = 0;
-        for ([child, hash @ ..], place) in stored.iter().zip(places) {
+        let rows = child_rows(rows)?;
+        let mut start = first;
+        for ([child, hash @ ..], place) in rows.iter().zip(places) {
             let child = usize::from(*child);
+            let end = Some(first + end_of(place)).filter(|end| *end > start)?;
             sections.present.add(child);
             sections.nodes[child] = B256::from(hash).into();
-            sections.leaves[child] = start..Some(end_of(place)).filter(|end| *end > start)?;
+            sections.leaves[child] = start..end;
             sections.checksums[child] = checksum_of(place);
-            start = end_of(place);
+            start = end;
         }
-        for [child, hash @ ..] in listed {
-            sections.listed.add((*child).into());
-            sections.nodes[usize::from(*child)] = B256::from(hash).into();
-        }
-        sections.present = sections.present.and(sections.listed);
-        let is_sound = stored.len() == places.len() && start as usize == leaf_bytes;
-        (is_sound && stored.len() > 1).then_some(sections)
+        (rows.len() == places.len() && rows.len() > 1 && start == last_end).then_some(sections)
     }
 
     /// The sections of the page, ascending, given its `delta` and that the base has `leaf_bytes` after this table.
@@ -295,6 +280,56 @@ pub(super) struct PlainSections {
     /// Where the base's leaves of each are among all of them, and the checksums of those.
     pub leaves: [Range<u32>; 16],
     pub checksums: [Checksum; 16],
+}
+
+impl PlainSections {
+    #[inline]
+    fn new(is_one: bool) -> Self {
+        Self {
+            is_one,
+            present: Nibbles::default(),
+            listed: Nibbles::default(),
+            nodes: [B256::ZERO.into(); 16],
+            leaves: [const { 0..0 }; 16],
+            checksums: Default::default(),
+        }
+    }
+
+    /// Those of a base of formats 10 to 12, if it is plain. `rest` follows its `heading`, and lies `at` this offset.
+    pub(super) fn of_released(heading: &Heading, rest: &[u8], at: usize) -> Option<Self> {
+        let Heading { path, node, .. } = *heading;
+        let old = released::pages::sections(&Subtree { path, node }, rest).ok()?;
+        let mut sections = Self::new(old.len() == 1);
+        for section in &old {
+            let own = section.subtree.path;
+            if own.depth() != path.depth() + usize::from(!sections.is_one) {
+                return None;
+            }
+            let child = if sections.is_one { 0 } else { own.nibble(path.depth()).into() };
+            sections.present.add(child);
+            sections.nodes[child] = section.subtree.node;
+            let end = at + rest.len() - section.bytes_after;
+            sections.leaves[child] = (end - section.leaves.len()) as u32..end as u32;
+        }
+        old.is_sorted_by(|a, b| a.subtree.path < b.subtree.path).then_some(sections)
+    }
+
+    /// Takes in the rows of the page's `delta`, unless that is not hashed or leaves the page no longer plain.
+    #[inline]
+    pub(super) fn update(&mut self, delta: &Delta<'_>) -> Option<()> {
+        if !delta.is_hashed() {
+            return None;
+        }
+        if self.is_one {
+            return matches!(delta.rows, [] | [WHOLE_PAGE]).then_some(());
+        }
+        for [child, hash @ ..] in child_rows(delta.rows)? {
+            self.listed.add((*child).into());
+            self.nodes[usize::from(*child)] = B256::from(hash).into();
+        }
+        self.present = self.present.and(self.listed);
+        Some(())
+    }
 }
 
 /// A section of a page as it is now.

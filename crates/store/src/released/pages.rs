@@ -16,7 +16,9 @@ use crate::codec::{require, take_byte, take_bytes, take_node, take_path};
 pub(crate) struct Section<'a> {
     pub subtree: Subtree,
     /// Its first key is packed after the section's path, where today's is packed after the page's.
-    leaves: &'a [u8],
+    pub leaves: &'a [u8],
+    /// How much of the record follows those.
+    pub bytes_after: usize,
 }
 
 impl Section<'_> {
@@ -46,7 +48,8 @@ pub(crate) fn sections<'a>(
     while !rest.is_empty() {
         let path = take_path(&mut rest, &page.path)?;
         let node = if path == page.path { page.node } else { take_node(&mut rest)? };
-        sections.push(Section { subtree: Subtree { path, node }, leaves: take_bytes(&mut rest)? });
+        let leaves = take_bytes(&mut rest)?;
+        sections.push(Section { subtree: Subtree { path, node }, leaves, bytes_after: rest.len() });
     }
     require(!sections.is_empty())?;
     Ok(sections)

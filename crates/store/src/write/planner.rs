@@ -27,10 +27,7 @@ use crate::{Error, Options, Result};
 const DECODED_DIVISOR: usize = 3;
 
 /// A chunk has at most this many pages of a block. However small a page is, its draft takes up to 8 KiB.
-pub(super) const MAX_CHANGED_PAGES: usize = 48;
-
-/// The same in the flat pass, where a page takes about 4 KiB. The last nodes of each chunk leave lanes of the hasher idle.
-const MAX_PLAIN_PAGES: usize = 96;
+const MAX_CHANGED_PAGES: usize = 48;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -200,9 +197,7 @@ impl Work for Target<'_> {
         let divisor = if self.stored().is_some() { DECODED_DIVISOR } else { 1 };
         let mut old_bytes = self.read_bytes(planner) / divisor;
         if planner.roots != StorageRoots::Named {
-            let is_flat = planner.plain_reader().is_some();
-            let most_pages = if is_flat { MAX_PLAIN_PAGES } else { MAX_CHANGED_PAGES };
-            old_bytes = old_bytes.max(planner.options.chunk_bytes() / most_pages);
+            old_bytes = old_bytes.max(planner.options.chunk_bytes() / MAX_CHANGED_PAGES);
         }
         (old_bytes, self.brought_bytes())
     }
