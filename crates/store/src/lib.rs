@@ -77,3 +77,9 @@ pub use read::{Cursor, OldBlocks, Reach, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
 pub use scrub::ParityCheck;
 pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};
+
+/// Experiment only.
+pub(crate) static K: std::sync::LazyLock<[usize; 6]> = std::sync::LazyLock::new(|| {
+    [("FLAT", 1), ("STEPS", 2), ("CHUNK", 96), ("SHARE", 1), ("HOLD", 0), ("HINT", 1)]
+        .map(|(name, usual)| std::env::var(name).map_or(usual, |it| it.parse().unwrap()))
+});

@@ -40,7 +40,7 @@ impl Log {
 
     /// Whether `record` is known to be of formats 10 to 12, which have no table. Files ascend, and so do their formats.
     pub(crate) fn is_released(&self, record: Location) -> bool {
-        record.start.file < self.released_files.load(Relaxed)
+        crate::K[5] == 1 && record.start.file < self.released_files.load(Relaxed)
     }
 
     fn body_of_base<'a>(&self, base: Location, front: &'a [u8]) -> Option<&'a [u8]> {

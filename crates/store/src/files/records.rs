@@ -268,7 +268,7 @@ impl Records {
     /// Whether appending them is worth other cores. Shared records have their frames apart, and are queued as a rule.
     pub(super) fn is_large(&self) -> bool {
         let own = self.earlier.iter().filter(|part| matches!(part.0, Bytes::Own(_)));
-        own.map(Part::len).sum::<usize>() >= LARGE_BYTES
+        own.map(Part::len).sum::<usize>() >= LARGE_BYTES && crate::K[3] == 1
     }
 
     pub(crate) fn reserve(&mut self, bytes: usize) {

@@ -146,7 +146,7 @@ impl Maintenance {
         } else {
             options.history_bytes
         };
-        if shared.log.cold_reads() > 0 {
+        if shared.log.cold_reads() > 0 || crate::K[4] == 1 {
             shared.log.deltas().allow(options.delta_bytes.saturating_sub(history_bytes));
         }
     }

@@ -91,7 +91,7 @@ pub(crate) struct PlainPages {
 impl PlainPages {
     /// Reads some children of each page. Each step first asks the processor for all that the next will copy.
     pub(crate) fn read(reader: &PartReader<'_>, wanted: &[Option<(IndexedPage, Nibbles)>]) -> Self {
-        for most_bytes in WARMING_STEPS {
+        for most_bytes in WARMING_STEPS.into_iter().skip(2 - crate::K[1]) {
             for (IndexedPage { stored, .. }, children) in wanted.iter().flatten() {
                 let base = stored.base();
                 let is_whole = is_read_whole(reader, base, *children);
@@ -111,7 +111,7 @@ impl PlainPages {
                 pages.last_mut().and_then(|it| it.take_if(|it| !it.fill(reader, &mut buffer)));
             }
         }
-        for most_bytes in WARMING_STEPS {
+        for most_bytes in WARMING_STEPS.into_iter().skip(2 - crate::K[1]) {
             for page in pages.iter().flatten() {
                 page.warm_sections(reader, most_bytes);
             }

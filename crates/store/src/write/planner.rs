@@ -82,7 +82,7 @@ impl<'a> Planner<'a> {
     /// What the [flat pass](super::plain) reads with, if this write is one of blocks that may take it.
     pub(super) fn plain_reader(&self) -> Option<&PartReader<'a>> {
         let reader = self.reader.get_or_init(|| {
-            let is_usual = self.roots != StorageRoots::Named
+            let is_usual = crate::K[0] == 1 && self.roots != StorageRoots::Named
                 && self.layout == Layout::Usual
                 && self.has_all_debts
                 && self.orphans.is_empty()
@@ -201,7 +201,7 @@ impl Work for Target<'_> {
         let mut old_bytes = self.read_bytes(planner) / divisor;
         if planner.roots != StorageRoots::Named {
             let is_flat = planner.plain_reader().is_some();
-            let most_pages = if is_flat { MAX_PLAIN_PAGES } else { MAX_CHANGED_PAGES };
+            let most_pages = if is_flat { crate::K[2] * MAX_PLAIN_PAGES / 96 } else { MAX_CHANGED_PAGES };
             old_bytes = old_bytes.max(planner.options.chunk_bytes() / most_pages);
         }
         (old_bytes, self.brought_bytes())

@@ -100,7 +100,7 @@ impl Undoing {
         }
         let mut pages = Vec::from_iter(&changes.pages);
         pages.sort_by_key(|page| (&page.tree, &page.path));
-        let cores = pages.len() / BLOCK_PAGES_A_CORE;
+        let cores = crate::K[3] * pages.len() / BLOCK_PAGES_A_CORE;
         let most_pages = pages.len() + MAX_EXTRA_PAGES;
         let pages_left = AtomicIsize::new(most_pages as isize);
         let parts = map_on_cores(cores, options, &parts(&pages), |&(last, pages)| {
