@@ -46,6 +46,7 @@ pub struct Engine {
     nearest: Nearest,
     local_first: LocalFirst,
     hints: Hints,
+    heal_hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
     rebuilder: Rebuilder,
@@ -83,6 +84,7 @@ impl Engine {
             nearest: Nearest::new(config.network.root_interval),
             local_first: LocalFirst::default(),
             hints: Hints::default(),
+            heal_hints: Hints::of_a_heal(),
             pardons: Pardons::default(),
             rebuilder: Rebuilder::new(&config),
             requests: Scheduler::new(&config, chain.reader().clone()),
@@ -146,6 +148,7 @@ impl Engine {
         self.chain.review_hearing();
         self.chain.review_anchor();
         self.review_fellows();
+        self.share_heal();
         self.rebuild_nodes();
         self.advance_store();
         self.ask_witnesses();
@@ -236,6 +239,7 @@ impl Engine {
                 let nodes = self.requests.nodes().clone();
                 self.syncer = Some(Syncer::new(resume, carried, &self.config, &self.chain, nodes));
                 self.hints = Hints::default();
+                self.heal_hints = Hints::of_a_heal();
                 self.greet(Vec::from_iter(self.peers.iter().map(|(id, _)| id)));
             }
             (Event::Closed, _) => self.on_closed(),
@@ -251,7 +255,12 @@ impl Engine {
                 }
                 self.on_offers_changed();
             }
-            (Event::SpeaksLark3(peer), _) => self.chain.on_lark_3(peer),
+            (Event::SpeaksLark3(peer), _) => {
+                self.chain.on_lark_3(peer);
+                if let Some(peer) = self.peers.get_mut(peer) {
+                    peer.set_speaks_lark_3();
+                }
+            }
             (Event::HandshakeTime(peer, time), _) => {
                 if let Some(peer) = self.peers.get_mut(peer) {
                     peer.set_handshake_time(time);

@@ -5,6 +5,7 @@
 mod active_peers;
 mod attempts;
 mod choice;
+mod copies;
 mod dispatch;
 mod downlink;
 mod proof_cache;
