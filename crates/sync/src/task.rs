@@ -157,7 +157,10 @@ pub(crate) struct Capacity {
     pub sends_diffs: bool,
     /// Whether it is asked for a range in place of each node of a heal, because it speaks snap/2.
     pub heals_by_ranges: bool,
-    pub gathers: bool,
+    /// Whether most servers are, so that few large requests are better than many small ones.
+    pub is_overloaded: bool,
+    /// Whether it is a server that is left to the nodes which no fellow has healed.
+    pub is_scarce: bool,
     /// Whether it is among those to whom prefetches are entrusted.
     pub takes_prefetches: bool,
     /// What it has said that it can pass on.
@@ -252,6 +255,11 @@ pub(crate) trait TaskSource {
 
     /// Whether it trades with fellow joiners.
     fn is_sharing(&self) -> bool;
+
+    /// Whether it trades with peers that heal to the same pivot.
+    fn is_sharing_a_heal(&self) -> bool {
+        false
+    }
 
     /// Whether all of its free work, but for handovers, is [bulk](Task::is_bulk).
     fn has_only_bulk(&self) -> bool {

@@ -35,6 +35,8 @@ pub(crate) struct Conduct {
     rest: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
+    /// When it last gave a true answer to a heal after the deadline.
+    late_heal_at: Option<Duration>,
     /// Requests that we have forgotten, and whose replies are therefore no offence.
     abandoned: usize,
     /// How many true answers with storage it owes for those that did not match.
@@ -65,6 +67,14 @@ impl Conduct {
 
     pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
         self.late_since = since;
+    }
+
+    pub(crate) fn on_late_heal(&mut self, now: Duration) {
+        self.late_heal_at = Some(now);
+    }
+
+    pub(super) fn has_lately_healed_late(&self, now: Duration) -> bool {
+        self.late_heal_at.is_some_and(|at| now < at + Duration::from_secs(crate::knob("HM") as u64))
     }
 
     pub(crate) fn on_success(&mut self) {

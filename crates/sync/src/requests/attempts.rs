@@ -89,10 +89,6 @@ impl Attempt {
         self.started
     }
 
-    pub(super) fn deadline(&self) -> Duration {
-        self.deadline
-    }
-
     pub(super) fn holders(&self) -> impl ExactSizeIterator<Item = PeerId> {
         self.holders.iter().map(|(peer, _)| *peer)
     }

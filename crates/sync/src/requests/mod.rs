@@ -5,7 +5,6 @@
 mod active_peers;
 mod attempts;
 mod choice;
-mod copies;
 mod dispatch;
 mod downlink;
 mod proof_cache;

@@ -2,6 +2,7 @@ mod crowds;
 mod dead_server;
 mod few_fellows;
 mod own_server;
+mod shared_heals;
 
 use std::time::Duration;
 

@@ -43,6 +43,10 @@ impl Heal {
         pass.fellows.stocks = stocks;
     }
 
+    pub(crate) fn has_fellows(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| !pass.fellows.stocks.is_empty())
+    }
+
     /// Whether little would be lost with the pass, if there is one.
     pub(crate) fn has_hardly_begun(&self) -> bool {
         self.pass.is_none() || self.share_done() < BEGUN_SHARE

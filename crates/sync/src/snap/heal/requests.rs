@@ -33,9 +33,9 @@ impl Heal {
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let piece = if may_waste { peer.hurried_bytes } else { size };
         let (count, each) = fit(&self.node_bytes, peer, piece);
-        if peer.gathers && pass.frontier.free_len() < count.min(pass.frontier.len() * 10 / crate::knob("HB")) && !pass.frontier.has_disputed() { return None; }
+        if peer.is_overloaded && pass.frontier.free_len() < count.min(pass.frontier.len() * 10 / crate::knob("HB")) && !pass.frontier.has_disputed() { return None; }
         let mut nodes = pass.take_unoffered(count, debts);
-        if nodes.is_empty() {
+        if nodes.is_empty() && (!peer.is_scarce || pass.frontier.has_disputed()) {
             nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
         }
         if nodes.is_empty() {

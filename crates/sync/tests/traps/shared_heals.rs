@@ -1,0 +1,112 @@
+//! A node that has missed the window, beside peers that say they are healing too.
+
+use std::time::Duration;
+
+use larkspur_sync::{PeerId, Reputation};
+use larkspur_wire::{Cells, Encoding, Gossip, Have, Part, Request, Response};
+
+use crate::chain::{Chain, Contents, hashed};
+use crate::joiner::{Exchange, Joiner};
+
+/// The peers 0 and 1 are servers.
+const FELLOWS: std::ops::Range<PeerId> = 2..8;
+
+/// A node whose root is stale, and a chain on which only the last three roots are held.
+fn far_behind() -> (Chain, Joiner) {
+    let more = (1000..3558).map(|number| (hashed(number), Contents::default()));
+    let mut chain = Chain::with(|state| state.extend(more));
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.unix_ms = 3_600_000;
+    joiner.unix_ms = chain.unix_ms;
+    chain.add_empty_blocks(chain.network.retained_roots.into());
+    [3, 100, 101].into_iter().for_each(|step| chain.change_every(step));
+    chain.window = chain.head().number - 2..=chain.head().number;
+    (chain, joiner)
+}
+
+/// Connects the fellows, which say that they have all of root `pivot`.
+fn meet_fellows(joiner: &mut Joiner, pivot: u64) {
+    let cells = vec![(Part::ACCOUNTS, Cells::ALL), (Part::PAID, Cells::ALL)];
+    let have = Gossip::Have(Have { pivot: Some(pivot), cells, ..Have::default() });
+    for peer in FELLOWS {
+        joiner.connect_quietly(peer);
+        joiner.gossip(peer, &have);
+    }
+}
+
+fn is_named(exchange: &Exchange) -> bool {
+    matches!(exchange.request, Request::GetNamedDiffs { .. })
+}
+
+#[test]
+fn a_heal_asks_fellows_for_diffs_by_hash_and_names_no_root_to_them() {
+    let (chain, mut joiner) = far_behind();
+    meet_fellows(&mut joiner, chain.head().number);
+    joiner.finish(&chain);
+    let of_fellows = || joiner.answered.iter().filter(|it| FELLOWS.contains(&it.peer));
+    assert!(of_fellows().all(|it| it.request.root().is_none()));
+    let bytes: usize = of_fellows().filter(|it| is_named(it)).map(|it| it.response.bytes()).sum();
+    assert!(bytes * 3 > joiner.received(), "{bytes} of {} bytes", joiner.received());
+}
+
+#[test]
+fn a_released_peer_is_never_asked_for_diffs_by_hash() {
+    let (chain, mut joiner) = far_behind();
+    joiner.released = FELLOWS.collect();
+    meet_fellows(&mut joiner, chain.head().number);
+    joiner.finish(&chain);
+    assert!(!joiner.answered.iter().any(is_named));
+}
+
+#[test]
+fn fellows_that_offer_everything_and_are_silent_or_refuse_cost_a_heal_only_a_deadline_or_two() {
+    let (chain, mut alone) = far_behind();
+    alone.finish(&chain);
+    for is_silent in [true, false] {
+        let (chain, mut joiner) = far_behind();
+        meet_fellows(&mut joiner, chain.head().number);
+        joiner.finish_with(&chain, |exchange| {
+            if is_named(exchange) {
+                exchange.response = Response::refusal(&exchange.request);
+            }
+            !(is_silent && is_named(exchange))
+        });
+        assert!(joiner.answered.iter().chain(&joiner.withheld).any(is_named));
+        assert!(joiner.now < alone.now + Duration::from_secs(2), "{:?}", joiner.now - alone.now);
+    }
+}
+
+#[test]
+fn a_fellow_that_sends_the_diffs_of_another_root_is_called_a_liar() {
+    let (chain, mut joiner) = far_behind();
+    meet_fellows(&mut joiner, chain.head().number);
+    let root = chain.headers[*chain.window.start() as usize].root;
+    joiner.finish_with(&chain, |exchange| {
+        if let Request::GetNamedDiffs { salt, sketches, bytes, .. } = exchange.request.clone()
+            && exchange.peer == FELLOWS.start
+        {
+            let other = Request::GetTrieDiffs { root, salt, sketches, bytes };
+            exchange.response = chain.answer(&other, Encoding::Packed);
+        }
+        true
+    });
+    let mut liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
+    assert!(joiner.has_judged(Reputation::Liar) && liars.all(|(peer, _)| *peer == FELLOWS.start));
+}
+
+#[test]
+fn a_heal_goes_back_to_the_pivot_of_its_fellows_only_once() {
+    let (chain, mut joiner) = far_behind();
+    let head = chain.head().number;
+    let roots = |joiner: &Joiner| {
+        let mut roots = Vec::from_iter(joiner.withheld.iter().filter_map(|it| it.request.root()));
+        roots.dedup();
+        roots
+    };
+    for pivot in [head, head - 1, head - 2] {
+        meet_fellows(&mut joiner, pivot);
+        joiner.connect(10 + head - pivot);
+        joiner.run_for(&chain, Duration::from_millis(100), |it| !it.is_nodes());
+    }
+    assert_eq!(roots(&joiner), [head, head - 1].map(|it| chain.headers[it as usize].root));
+}
