@@ -9,9 +9,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, View};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
-use larkspur_wire::{
-    Answer, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response,
-};
+use larkspur_wire::{Answer, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::sink::{Lists, Sink};

@@ -74,7 +74,8 @@ fn encoded_diff(
         budget.looked_up();
         !budget.is_spent()
     };
-    let mut encoded = theirs.answer(cursor, tree, salt, may_read)?.encode(tree.kind(), theirs.path());
+    let mut encoded =
+        theirs.answer(cursor, tree, salt, may_read)?.encode(tree.kind(), theirs.path());
     if encoded.len() > budget.bytes_left() + DIFF_OVERSHOOT_BYTES {
         let top_only = theirs.answer(cursor, tree, salt, || false)?;
         encoded = top_only.encode(tree.kind(), theirs.path());

@@ -81,7 +81,10 @@ impl<'a> Finder<'a> {
     }
 
     /// A cursor in a view that has all that is under a node.
-    pub(crate) fn cursor_with(&mut self, name: &NodeName) -> Result<Option<&mut Cursor<'a>>, Error> {
+    pub(crate) fn cursor_with(
+        &mut self,
+        name: &NodeName,
+    ) -> Result<Option<&mut Cursor<'a>>, Error> {
         Ok(self.stored(name)?.map(|_| self.candidates[0].cursor()))
     }
 

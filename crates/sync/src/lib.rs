@@ -62,4 +62,3 @@ pub use peers::Connection;
 pub use phase::{Ready, Rejection, Submission};
 pub use report::{Cell, Giant, PeerReport, Phase, Progress, Report};
 pub use resume::Resume;
-pub(crate) fn knob(name: &str) -> usize { static K: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|it| it.0.len() == 2).filter_map(|(k, v)| Some((k, v.parse().ok()?))).collect()); K.iter().find(|it| it.0 == name).map_or(0, |it| it.1) } //TMP

@@ -157,8 +157,10 @@ pub(crate) struct Capacity {
     pub sends_diffs: bool,
     /// Whether it is asked for a range in place of each node of a heal, because it speaks snap/2.
     pub heals_by_ranges: bool,
-    /// Whether most servers are, so that few large requests are better than many small ones.
+    /// Whether it has lately been late with heals, as most servers have. It then gets few copies.
     pub is_overloaded: bool,
+    /// Whether the nodes of a heal are gathered for it, since few large requests cost less than many small ones.
+    pub gathers: bool,
     /// Whether it is a server that is left to the nodes which no fellow has healed.
     pub is_scarce: bool,
     /// Whether it is among those to whom prefetches are entrusted.

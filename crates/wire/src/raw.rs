@@ -290,7 +290,9 @@ impl Raw {
 
     /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
     pub fn may_ask_a_joiner(&self) -> bool {
-        use Subject::{Ancestors, Blocks, Chunks, Codes, NamedDiffs, NamedNodes, Outlines, Piece, Trees};
+        use Subject::{
+            Ancestors, Blocks, Chunks, Codes, NamedDiffs, NamedNodes, Outlines, Piece, Trees,
+        };
         let Ok((Code::Request(subject), _)) = self.open() else { return false };
         matches!(
             subject,

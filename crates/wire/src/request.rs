@@ -224,7 +224,13 @@ impl Request {
 
     /// Whether it names leaves or trie nodes by a hash. A node that is still joining may answer those.
     pub fn is_for_pieces(&self) -> bool {
-        matches!(self, Self::GetPiece { .. } | Self::GetTrees { .. } | Self::GetNodes { .. } | Self::GetNamedDiffs { .. })
+        matches!(
+            self,
+            Self::GetPiece { .. }
+                | Self::GetTrees { .. }
+                | Self::GetNodes { .. }
+                | Self::GetNamedDiffs { .. }
+        )
     }
 
     /// Whether it is one of those that are answered with leaves.

@@ -6,8 +6,9 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_serve::{RecentPieces, answer_while_joining};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{
-    Anchor, Kind, Node, NodeName, NodeRef, Path, Proven, ProvenNodes, Sketch, Span, Tree, VerifiedNodes,
-    encode_branch, verify_named_nodes, verify_piece, verify_storage_piece, verify_trees,
+    Anchor, Kind, Node, NodeName, NodeRef, Path, Proven, ProvenNodes, Sketch, Span, Tree,
+    VerifiedNodes, encode_branch, verify_named_nodes, verify_piece, verify_storage_piece,
+    verify_trees,
 };
 use larkspur_wire::{Encoding, Request, Response};
 use tempfile::TempDir;
@@ -332,8 +333,11 @@ fn named_diffs(nodes: &[(Path, B256)]) -> Request {
 /// The path and the hash of each child of the top node of the accounts.
 fn top_children(world: &World) -> Vec<(Path, B256)> {
     let paths = vec![Some((Tree::Accounts, Path::ROOT))];
-    let top = world.nodes_or_codes(&Request::GetTrieNodes { root: world.root(), paths, bytes: ROOMY });
-    let Ok(Node::Inner(children)) = Node::decode(Kind::Account, Path::ROOT, &top[0]) else { panic!() };
+    let top =
+        world.nodes_or_codes(&Request::GetTrieNodes { root: world.root(), paths, bytes: ROOMY });
+    let Ok(Node::Inner(children)) = Node::decode(Kind::Account, Path::ROOT, &top[0]) else {
+        panic!()
+    };
     children.into_iter().map(|(path, node)| (path, node.hash())).collect()
 }
 

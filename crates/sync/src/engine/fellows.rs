@@ -53,6 +53,8 @@ impl Engine {
             let good = self.peers.all().filter(|peer| peer.conduct().is_good());
             syncer.set_heal_fellows(good.filter_map(|it| it.healed_at(pivot)).cloned().collect());
             if self.heal_hints.are_due(now) {
+                let server_time = self.peers.reply_time(Source::Server);
+                self.peers.iter_mut().for_each(|(_, peer)| peer.age_stock(server_time, now));
                 let listeners = self.peers.iter().filter(|(_, peer)| peer.may_heal_to(pivot));
                 let listeners = BTreeSet::from_iter(listeners.map(|(id, _)| id));
                 // Hints cost messages, and gain nothing while each heal has a server to itself.

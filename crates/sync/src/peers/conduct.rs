@@ -15,6 +15,9 @@ const MAX_REST: Duration = Duration::from_secs(2);
 /// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A late answer to a heal is remembered for this long, in which a starved server is asked a dozen times.
+const LATE_HEAL_MEMORY: Duration = Duration::from_secs(30);
+
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;
 
@@ -73,8 +76,8 @@ impl Conduct {
         self.late_heal_at = Some(now);
     }
 
-    pub(super) fn has_lately_healed_late(&self, now: Duration) -> bool {
-        self.late_heal_at.is_some_and(|at| now < at + Duration::from_secs(crate::knob("HM") as u64))
+    pub(crate) fn has_lately_healed_late(&self, now: Duration) -> bool {
+        self.late_heal_at.is_some_and(|at| now < at + LATE_HEAL_MEMORY)
     }
 
     pub(crate) fn on_success(&mut self) {

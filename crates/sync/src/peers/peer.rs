@@ -455,6 +455,7 @@ impl Peer {
             stock: self.stock.clone().filter(|_| !self.is_suspended && !self.is_spared),
             healed: None,
             is_overloaded: false,
+            gathers: false,
             is_scarce: false,
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),

@@ -63,8 +63,9 @@ impl Frontier {
         !self.free.is_empty() || !self.disputed.is_empty()
     }
 
-    pub(super) fn free_len(&self) -> usize {
-        self.free.len()
+    /// Whether the free nodes would not fill a request for `count`, and more than as many are on their way.
+    pub(super) fn is_trickling(&self, count: usize) -> bool {
+        self.disputed.is_empty() && self.free.len() < count.min(self.open.len() / 2)
     }
 
     pub(super) fn has_disputed(&self) -> bool {
@@ -79,7 +80,7 @@ impl Frontier {
         self.closed
     }
 
-    /// Has each tree be taken in the order of its keys' first bytes XOR `first_byte`. Two passes with different
+    /// Has accounts and their storage be taken in the order of their first bytes XOR `first_byte`. Two passes with different
     /// bytes then work on different subtrees until they have, between them, finished the least one that has both.
     pub(super) fn shuffle(&mut self, first_byte: u8) {
         self.first_byte = Some(first_byte);
@@ -157,7 +158,10 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB, self.first_byte, |_| true).into_iter().map(missing).collect()
+        pop_first(&mut self.unread, NODES_PER_JOB, self.first_byte, |_| true)
+            .into_iter()
+            .map(missing)
+            .collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -263,7 +267,11 @@ fn pop_first(
 ) -> Vec<Place> {
     if let Some(byte) = first_byte {
         let mut first = Vec::from_iter(places.iter().filter(|place| is_taken(place)).copied());
-        first.sort_by_key(|(tree, path)| (*tree == Tree::Accounts, *tree, path.first_key()[0] ^ byte));
+        first.sort_by_key(|(tree, path)| match tree.account() {
+            // Passes that meet in one tree have bytes that differ only in their last bits.
+            Some(account) => (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits()),
+            None => (path.first_key()[0] ^ byte, true, 0),
+        });
         first.truncate(most);
         for place in &first {
             places.remove(place);

@@ -106,7 +106,8 @@ fn a_heal_goes_back_to_the_pivot_of_its_fellows_only_once() {
     for pivot in [head, head - 1, head - 2] {
         meet_fellows(&mut joiner, pivot);
         joiner.connect(10 + head - pivot);
-        joiner.run_for(&chain, Duration::from_millis(100), |it| !it.is_nodes());
+        let before = joiner.withheld.len();
+        joiner.run(&chain, |it| !it.is_nodes(), |joiner| joiner.withheld.len() > before);
     }
     assert_eq!(roots(&joiner), [head, head - 1].map(|it| chain.headers[it as usize].root));
 }

@@ -2,7 +2,7 @@
 //!
 //! Each goes through the keys in an order of its own, and tells the others which cells are done. They ask it for
 //! diffs by hash, so it does not matter which root each has come from. A server is asked first for what no fellow
-//! offers, and then for anything. So a false hint can only change the order of the work.
+//! has or is fetching. It is asked for the rest too, unless the fellows are delivering more than the servers could.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use larkspur_trie::{HealedSpan, Span, Tree};
 use larkspur_wire::{Cells, MAX_PARTS, Part};
 
 use super::{Heal, Pass};
-use crate::crowd::{Item, Offer, Stock};
+use crate::crowd::{Item, Offer, Stock, union};
 use crate::snap::debts::DebtQueue;
 use crate::snap::frontier::ROOT;
 use crate::snap::ranges::Ranges;
@@ -24,12 +24,18 @@ const LARGE_TREE_NODES: usize = 12;
 /// A pass may be given up for the sake of trade until it has been through this share of the accounts.
 const BEGUN_SHARE: f64 = 0.25;
 
+/// A node of this depth lies within one cell.
+const CELL_DEPTH: usize = 3;
+
 /// What a pass keeps for its fellows' sake.
 #[derive(Debug, Default)]
 pub(super) struct Fellows {
     stocks: Vec<Arc<Stock>>,
     /// The storage trees that have been offered by their own cells, and are not finished.
     large_trees: BTreeMap<B256, Part>,
+    /// The cells of accounts that servers have been asked for, and those of them that have not been announced.
+    brought: Cells,
+    untold: Cells,
 }
 
 impl Heal {
@@ -86,7 +92,9 @@ impl Heal {
                 cells.push((*part, done(Tree::Storage(*account), ranges)));
             }
         }
-        Some(Offer { pivot: pass.pivot.number, cells, finished, fetching: Vec::new() })
+        let untold = std::mem::take(&mut pass.fellows.untold);
+        let fetching = if untold.is_empty() { Vec::new() } else { vec![(Part::ACCOUNTS, untold)] };
+        Some(Offer { pivot: pass.pivot.number, cells, finished, fetching })
     }
 }
 
@@ -105,13 +113,30 @@ impl Pass {
         self.frontier.take_undisputed(most, is_offered)
     }
 
-    /// Takes up to `most` of the nodes that no fellow has, if there are fellows.
-    pub(super) fn take_unoffered(&mut self, most: usize, debts: &DebtQueue) -> Vec<HealNode> {
-        if self.fellows.stocks.is_empty() || self.frontier.has_disputed() {
+    /// Takes up to `most` nodes for a server, if there are fellows. Whoever brings an account also brings its
+    /// storage, and only a large tree is everybody's work.
+    pub(super) fn take_new_to_fellows(&mut self, most: usize, debts: &DebtQueue) -> Vec<HealNode> {
+        let Fellows { stocks, brought, untold, .. } = &mut self.fellows;
+        if stocks.is_empty() || self.frontier.has_disputed() {
             return Vec::new();
         }
-        let mut is_offered = offered_by(&self.fellows.stocks, self.pivot, debts);
-        self.frontier.take_undisputed(most, |place| !is_offered(place))
+        let accounts = Item::accounts(self.pivot.number);
+        let theirs = union(stocks, |stock| stock.covered(accounts)) & !*brought;
+        let of_small_trees = theirs & !union(stocks, Stock::large_owners);
+        let is_theirs = |(tree, path): &Place| match tree.account() {
+            Some(account) => of_small_trees.contains(Cells::number(&account)),
+            None => path.depth() >= CELL_DEPTH && theirs.contains(Cells::number(path.first_key())),
+        };
+        let mut is_offered = offered_by(stocks, self.pivot, debts);
+        let nodes = self.frontier.take_undisputed(most, |it| !is_theirs(it) && !is_offered(it));
+        for (tree, path) in nodes.iter().map(HealNode::place) {
+            if tree == Tree::Accounts && path.depth() >= CELL_DEPTH {
+                let cell = Cells::touching(&[path.span()]);
+                *untold = *untold | (cell & !*brought);
+                *brought = *brought | cell;
+            }
+        }
+        nodes
     }
 }
 

@@ -33,8 +33,10 @@ impl Heal {
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let piece = if may_waste { peer.hurried_bytes } else { size };
         let (count, each) = fit(&self.node_bytes, peer, piece);
-        if peer.is_overloaded && pass.frontier.free_len() < count.min(pass.frontier.len() * 10 / crate::knob("HB")) && !pass.frontier.has_disputed() { return None; }
-        let mut nodes = pass.take_unoffered(count, debts);
+        if peer.gathers && pass.frontier.is_trickling(count) {
+            return None;
+        }
+        let mut nodes = pass.take_new_to_fellows(count, debts);
         if nodes.is_empty() && (!peer.is_scarce || pass.frontier.has_disputed()) {
             nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
         }
