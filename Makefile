@@ -28,7 +28,7 @@ test: build-tests
 	@[ "$$(id -u)" != 0 ] || scripts/need e2fsprogs iproute2 mount nftables strace
 	scripts/test all
 	cargo test $(ALL) --doc
-	target/release/examples/embed
+	target/release/examples/ledger
 
 ## test-quick: the tests that are worth running after each edit; under a minute once built
 test-quick: build-tests
@@ -44,7 +44,7 @@ test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
 
-## test-ops: a join watched by Prometheus, Chromium and a terminal
+## test-ops: a join watched by Prometheus, Chromium and a terminal, with every query of ops/; Debian's Prometheus starts a service
 test-ops: build
 	@scripts/need chromium curl jq prometheus tmux
 	ops/test
@@ -108,9 +108,9 @@ bench-follow: build setup-go
 bench-reads: build setup-go setup-js
 	cd testing/interop && go run ./reads $(BENCH)
 
-## reference: docs/running/commands.md, after a change to the command line
+## reference: docs/reference/commands.md, after a change to the command line
 reference: build
-	target/release/larkspur reference > docs/running/commands.md
+	target/release/larkspur reference > docs/reference/commands.md
 
 ## fuzz: every fuzzer for 20 minutes, or for FUZZ_SECONDS
 fuzz: setup
