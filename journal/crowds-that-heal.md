@@ -29,10 +29,12 @@ The wrong guess was that a random order would be enough. A node that got account
 **The aim is missed, and the last step gained little with real processes.** The servers' uplinks were still full throughout, and they sent thirteen copies. A node received 9 to 17 MB, where it had received 9. Why was not traced.
 All forty nodes hash on the same 32 cores, and another run was ending beside each. If fellows answer in over 400 ms for that reason, the servers are no longer spared.
 
+In the simulator, twelve nodes that left at different roots and return over two seconds take 7.4 heals from their one server. The test asks for under six, and is a known issue.
+
 ## Overloaded servers
 
 **The problem.** Six of 18 simulated nodes come back from a cut, and all share 0.12 cores. They [took 50 s](heals-on-a-full-processor.md#the-simulated-network), and the aim is 30.
-The processor was full. Following took over half of it, and a heal's answers had only 4 kB on average, so about half of the heals' time went to messages and steps.
+The processor was full. Following took over half of it, and a heal's answers had only 4 kB on average, so by estimate half of the heals' time went to messages and steps.
 
 | | median, s | slowest | requests in 30 s |
 |---|--:|--:|--:|
@@ -46,6 +48,7 @@ The processor was full. Following took over half of it, and a heal's answers had
 | while most are late: only the late ones get gathered requests, and no copy before four deadlines | 27.8 | 36.1 | 422 |
 | **the same with eight** | 26.2 | 28.3 | 399 |
 
+- These runs are of a scenario file like the network of `known_issue_nodes_that_all_heal_at_once…`. That test itself has five of its six nodes back after 30 s, so **the aim is still missed**.
 - The budget is in the commit "Share heals by hash, and try a budget for late copies". The likely reason that it gained nothing is that the processor stalls in bursts, so that a copy is often in time and yet needless.
 - Longer deadlines for all would let a slow majority lengthen them. The last rows leave the deadline alone, and ask a server that has not been late as before.
 - Hints cost more than they gained here, with twelve servers for six nodes. So a node sends them only if it has more listeners than servers.

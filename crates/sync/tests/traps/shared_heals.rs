@@ -18,8 +18,10 @@ fn far_behind() -> (Chain, Joiner) {
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     chain.unix_ms = 3_600_000;
     joiner.unix_ms = chain.unix_ms;
+    chain.change_every(3);
     chain.add_empty_blocks(chain.network.retained_roots.into());
-    [3, 100, 101].into_iter().for_each(|step| chain.change_every(step));
+    chain.change_every(7);
+    chain.change_every(11);
     chain.window = chain.head().number - 2..=chain.head().number;
     (chain, joiner)
 }
