@@ -1,5 +1,6 @@
 //! A node that has missed the window, beside peers that say they are healing too.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_sync::{PeerId, Reputation};
@@ -40,11 +41,28 @@ fn is_named(exchange: &Exchange) -> bool {
     matches!(exchange.request, Request::GetNamedDiffs { .. })
 }
 
+/// Heals while the servers answer only five times a second. `edit` may alter the fellows' answers.
+fn finish_beside_slow_servers(joiner: &mut Joiner, chain: &Chain, edit: impl Fn(&mut Exchange)) {
+    let limit = joiner.now + Duration::from_secs(60);
+    while joiner.store().root() != chain.head().root {
+        assert!(joiner.now < limit, "the heal is stuck");
+        joiner.run_for(chain, Duration::from_millis(200), |exchange| {
+            edit(exchange);
+            !exchange.is_nodes()
+        });
+        if !joiner.withheld.is_empty() {
+            joiner.deliver_withheld();
+        }
+    }
+    joiner.finish_with(chain, |_| true);
+}
+
 #[test]
 fn a_heal_asks_fellows_for_diffs_by_hash_and_names_no_root_to_them() {
     let (chain, mut joiner) = far_behind();
     meet_fellows(&mut joiner, chain.head().number);
-    joiner.finish(&chain);
+    finish_beside_slow_servers(&mut joiner, &chain, |_| {});
+    assert!(!joiner.has_judged(Reputation::Liar));
     let of_fellows = || joiner.answered.iter().filter(|it| FELLOWS.contains(&it.peer));
     assert!(of_fellows().all(|it| it.request.root().is_none()));
     let bytes: usize = of_fellows().filter(|it| is_named(it)).map(|it| it.response.bytes()).sum();
@@ -83,17 +101,16 @@ fn a_fellow_that_sends_the_diffs_of_another_root_is_called_a_liar() {
     let (chain, mut joiner) = far_behind();
     meet_fellows(&mut joiner, chain.head().number);
     let root = chain.headers[*chain.window.start() as usize].root;
-    joiner.finish_with(&chain, |exchange| {
+    finish_beside_slow_servers(&mut joiner, &chain, |exchange| {
         if let Request::GetNamedDiffs { salt, sketches, bytes, .. } = exchange.request.clone()
             && exchange.peer == FELLOWS.start
         {
             let other = Request::GetTrieDiffs { root, salt, sketches, bytes };
             exchange.response = chain.answer(&other, Encoding::Packed);
         }
-        true
     });
-    let mut liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
-    assert!(joiner.has_judged(Reputation::Liar) && liars.all(|(peer, _)| *peer == FELLOWS.start));
+    let liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
+    assert_eq!(BTreeSet::from_iter(liars.map(|(peer, _)| *peer)), [FELLOWS.start].into());
 }
 
 #[test]
