@@ -100,13 +100,14 @@ fn fellows_that_offer_everything_and_are_silent_or_refuse_cost_a_heal_only_a_dea
 fn a_fellow_that_sends_the_diffs_of_another_root_is_called_a_liar() {
     let (chain, mut joiner) = far_behind();
     meet_fellows(&mut joiner, chain.head().number);
-    let root = chain.headers[*chain.window.start() as usize].root;
+    let root = chain.headers[chain.headers.len() - 2].root;
     finish_beside_slow_servers(&mut joiner, &chain, |exchange| {
         if let Request::GetNamedDiffs { salt, sketches, bytes, .. } = exchange.request.clone()
             && exchange.peer == FELLOWS.start
         {
             let other = Request::GetTrieDiffs { root, salt, sketches, bytes };
             exchange.response = chain.answer(&other, Encoding::Packed);
+            assert!(!exchange.response.is_refusal());
         }
     });
     let liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
