@@ -77,7 +77,7 @@ The processor was full. Following took over half of it, and a heal's answers had
 
 Done: shared heals, and the rule for overloaded servers. Next, in this order:
 
-1. Run the whole of the traps and of the simulator's tests, `larkspur-lab search`, and `flash-crowd`, `gang`, `home-blocks` and `standard`. The gangs cannot yet pose as healing fellows, and only the traps in `shared_heals.rs` do.
+1. Merge the newest work on uneven crowds. Run clippy, the whole of the traps and of the simulator's tests, `larkspur-lab search`, and `flash-crowd`, `gang`, `home-blocks` and `standard`. The gangs cannot yet pose as healing fellows, and only the traps in `shared_heals.rs` do.
 2. Bisect `home-outage.toml` with one run at a time, by the times of its first five joiners. Then find where the uplinks' time goes, which was not done.
 3. Trace why the servers of `crowd-heals.toml` send thirteen copies. Simulate it at full size first, which has a processor for each node. Disputed nodes could come from fellows too.
 4. Let a node that was cut off read the requests that its answers have earned. `net/limits/requests.rs` allows it 128 kB a second while it is behind, and the simulator does not model that.
