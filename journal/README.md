@@ -77,6 +77,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Pieces by hash: what a joiner can prove, and how it sends that](pieces-by-hash.md)
 - [Joiners trade at a grid of pivots, and go on at the old one while they move](trading-in-a-crowd.md)
 - [Fellows that cost time](fellows-that-cost-time.md)
+- [Thin uplinks, scarce servers and a site's own node](uneven-crowds.md)
 - [Where a crowd's links were idle](filling-a-crowds-links.md)
 - [A peer's window goes by its rate and round trip, and the backlog stays as it is](windows.md)
 - [Under snap/2 a heal gets its nodes from the proofs of ranges](snap-2.md)
@@ -120,6 +121,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 - [The store of format 13: the design](the-store-of-format-13.md)
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
+- [One read for a cold change](one-read-for-a-cold-change.md)
+- [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)

@@ -148,3 +148,18 @@ No limit, timing or seed was eased in those commits. One limit stays looser than
 | The copies that spoil or remove the parity, or heed the key's record | The changes read as fair, and their verdicts are unchanged. They were not run on a release that had the bug. |
 | `scrub_crawls_through_small_codes` | Fair. A mended byte shows as well as a warning that the scrub has got there. |
 | `rot_in_dead_code_costs_the_root` | Slightly **looser.** It no longer shows that the node takes its next block, and it looks for "140" anywhere in the output, where a root may have those digits. It should match "block 140", and then submit. |
+## Pages with a table, and deltas in memory
+
+These model-labelled verdicts are of the changes to tests that came with [the table](a-table-in-front-of-each-page.md) and with [held deltas](one-read-for-a-cold-change.md). No limit, timing or seed was eased.
+
+| test | verdict | what would make it good |
+|---|---|---|
+| The kinds 48 and 49 for 1 and 2, in five tests and in `Record` | As strict. A search found no test that still picks pages by the old numbers. | |
+| `a_heal_of_a_quarter_of_the_slots_fits_…` | **Stricter.** Two known issues are ordinary cases, under the unchanged limit. | |
+| `after_a_split` | As strict. It now finds the split in the log, where it guessed it from sizes. The page that it leaves out has a slot of which there is no other copy. | |
+| `so_does_one_that_has_a_delta_by_now` | As strict: other keys, and still a lost leaf in a page with a delta. | |
+| The counters of `pages/work.rs` | About as strict, with the same limits. They count the sections under an outline, where they counted its inner nodes. A page that is one branch goes uncounted, which is one node. | |
+| `sections.rs`, `cold.rs`, the cold fuzzer and the test of `HeldDeltas` | New, and each asserts values or bounds. `SimFs::copy_unsynced` forgets that a disk is cold. | Keep that in the copy. |
+| Every test with pages of up to 4 KiB | **Looser in what it covers,** though none has changed. `UNDIVIDED_BYTES` does not scale with `page_bytes`, so only their oversized pages have tables. That is now three of the fuzzer's five sizes, where it was two. | Make it an eighth of `page_bytes`. |
+| The sweeps of crashes, sectors and forgeries, and the fuzzer of files | As strict, but their usual pages have no table, and are too small to be read in parts. Their disks are never cold. | Scale `WHOLE_BYTES` too, and sweep one seed with larger pages on a cold disk. |
+| The tests of memory | Unchanged, and they count as before. None makes its store cold, so none sees the held deltas, which may take 8/15 of the shared memory. | Run one on a cold store whose deltas fill their room. |

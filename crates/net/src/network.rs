@@ -228,6 +228,9 @@ impl NetworkHandle {
     pub fn report_head(&self, number: u64, header_bytes: usize) {
         self.hub.note(|manager, now| manager.report_head(now, number, header_bytes));
         self.hub.uplink.queue().handle_head(number);
+        if self.hub.inspect(|manager| manager.has_synced()) {
+            self.hub.uplink.queue().handle_synced();
+        }
     }
 
     /// A node that needs peers, because it is syncing or has fallen behind, dials more of them and

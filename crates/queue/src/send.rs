@@ -101,6 +101,7 @@ pub struct SendQueue {
     /// When an answer's bytes were last granted or acknowledged.
     moved_at: Duration,
     head: u64,
+    has_synced: bool,
     /// The newest block whose list of chunks has been sent.
     listed: Option<u64>,
 }
@@ -129,6 +130,7 @@ impl SendQueue {
             next_poll: Duration::ZERO,
             moved_at: Duration::ZERO,
             head: 0,
+            has_synced: false,
             listed: None,
         }
     }
@@ -162,6 +164,11 @@ impl SendQueue {
     /// Notes the `number` of the newest header, which decides which blocks are new.
     pub fn handle_head(&mut self, number: u64) {
         self.head = number;
+    }
+
+    /// Notes that the node has been synced, and so has no download that its uplink could hold up.
+    pub fn handle_synced(&mut self) {
+        self.has_synced = true;
     }
 
     /// Notes that a piece of `bytes` has been made for `peer`.
@@ -378,7 +385,7 @@ impl SendQueue {
 
     /// The same for a piece, of which the asker can get the rest elsewhere.
     pub fn max_piece_bytes(&self, peer: PeerId) -> u64 {
-        self.underway.max_piece_bytes(peer) as u64
+        if self.limits_pieces() { self.underway.max_piece_bytes(peer) as u64 } else { u64::MAX }
     }
 
     /// The bytes a second that `peer` has lately been sent.
@@ -388,10 +395,17 @@ impl SendQueue {
 
     /// How much may be unsent to `peer` if it is to get another answer from `service`.
     pub fn room(&self, peer: PeerId, service: Service, allows_busy: bool) -> Room {
-        if service == Service::State && allows_busy && !self.underway.has_room_for(peer) {
+        let is_piece = service == Service::State && allows_busy;
+        if is_piece && self.limits_pieces() && !self.underway.has_room_for(peer) {
             return Room::NONE;
         }
         Room::new(service, allows_busy, self.peer_rate(peer))
+    }
+
+    /// Whether only a few pieces may be under way. They are slow on the askers' full links too, so a server limits
+    /// them only once its own is known to be full. A joiner cannot wait for that.
+    fn limits_pieces(&self) -> bool {
+        !self.has_synced || self.estimator.capacity().is_some()
     }
 
     /// How often to read the acknowledgements of `peer`. Unless its bytes are timed, only reviews need them.

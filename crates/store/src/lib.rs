@@ -48,6 +48,7 @@ mod position;
 mod proof_log;
 mod read;
 mod recovery;
+mod released;
 mod scrub;
 mod shared;
 mod store;

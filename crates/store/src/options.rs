@@ -36,6 +36,9 @@ pub struct Options {
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
     /// The lists of its plan may take as much again.
     pub write_bytes: usize,
+    /// The memory for deltas, less what the history and the write under way have taken. A store uses it only
+    /// once it has had to read pages from the device. With a 45th of the flat size left, a change or a read takes one I/O.
+    pub delta_bytes: usize,
     /// The number of a base that a heal may replace on a disk too small for both, though it has confirmed blocks.
     pub give_up_root: Option<u64>,
 }
@@ -54,6 +57,7 @@ impl Default for Options {
             slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
             write_bytes: usize::MAX,
+            delta_bytes: 768 << 20,
             give_up_root: None,
         }
     }
@@ -118,6 +122,13 @@ impl Options {
     /// to 1.5 KiB, and may take as much in all as the pages. The least is room for an account and its code, with some slots.
     pub(crate) fn portion_items(&self) -> usize {
         (self.write_bytes / 1536).max(16)
+    }
+
+    /// The memory that a write of so many `edits` takes. Each has its lists, and a delta of up to 2.5 KiB as a rule.
+    /// The compaction after it moves up to three times the least size of a file, and takes three times what it moves.
+    pub(crate) fn plan_bytes(&self, edits: usize) -> usize {
+        let compaction_bytes = (self.file_bytes as usize).saturating_mul(9);
+        edits.saturating_mul(4 << 10).max(compaction_bytes).min(self.write_bytes.saturating_mul(2))
     }
 
     /// The size below which the pages of a branch become one again. It is half of the size at which they

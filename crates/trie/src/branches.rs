@@ -9,6 +9,11 @@ use crate::{NodeRef, Path};
 pub struct Branches(NodeBatch);
 
 impl Branches {
+    /// A batch with room for so many nodes.
+    pub fn with_capacity(nodes: usize) -> Self {
+        Self(NodeBatch::with_capacity(0, nodes))
+    }
+
     /// Adds the branch that has these children, each with its nibble, ascending.
     #[inline]
     pub fn add<'a>(&mut self, children: impl Iterator<Item = (u8, &'a NodeRef)>) {

@@ -23,14 +23,19 @@ impl<K: Eq + Hash, V, const GENERATION_BYTES: usize> Generations<K, V, GENERATIO
     /// Adds or renews an entry that takes `bytes` of memory. Returns whether it is new to the newer generation.
     pub fn insert(&mut self, key: K, value: V, bytes: usize) -> bool {
         if self.newer_bytes >= GENERATION_BYTES {
-            self.older = std::mem::take(&mut self.newer);
-            self.newer_bytes = 0;
+            self.age();
         }
         let is_new = self.newer.insert(key, value).is_none();
         if is_new {
             self.newer_bytes += bytes;
         }
         is_new
+    }
+
+    /// Begins a new generation, and drops the older one.
+    pub fn age(&mut self) {
+        self.older = std::mem::take(&mut self.newer);
+        self.newer_bytes = 0;
     }
 
     /// Drops an entry. Its bytes count until its generation is full, and so do those of a later one with its key.

@@ -10,7 +10,7 @@ use alloy_primitives::B256;
 
 use crate::node::{LIST, LONG_LIST};
 use crate::path::head;
-use crate::{Kind, Leaves, SplitKey, Value};
+use crate::{Kind, Leaves, Path, SplitKey, Value};
 
 /// The most that a tag and a key take.
 const KEY_ROOM: usize = 33;
@@ -39,9 +39,12 @@ impl Packer {
         Self { kind, previous: 0 }
     }
 
-    /// Starts a run whose first key is packed as if it followed `key`.
-    pub fn after(kind: Kind, key: &B256) -> Self {
-        Self { kind, previous: head(key) }
+    /// Starts a run with the key `first`, which shares just the whole bytes of `path`. So the run can be
+    /// unpacked after any key under that path.
+    #[inline]
+    pub fn under(kind: Kind, path: &Path, first: &B256) -> Self {
+        let own_bits = u64::MAX.unbounded_shr(8 * (path.depth() / 2) as u32);
+        Self { kind, previous: head(first) ^ own_bits }
     }
 
     /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP
@@ -98,7 +101,7 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    /// Starts a run that was packed by [`Packer::after`] a key with this [`head`].
+    /// Starts a run that follows a key with this [`head`].
     #[inline]
     pub fn after(head: u64) -> Self {
         Self { previous: head }

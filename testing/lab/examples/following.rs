@@ -48,6 +48,9 @@ struct Args {
     /// The memory that one write may take, in MiB. A node gives it a tenth of its shared memory.
     #[arg(long, default_value_t = 80)]
     write_mib: usize,
+    /// The memory for deltas, with that of the history and the write, in MiB. A node gives them 8/15 of its shared memory.
+    #[arg(long, default_value_t = 452)]
+    delta_mib: usize,
     /// Before each run, drop all but this share of the store from the page cache. The newest files stay.
     #[arg(long)]
     cached: Option<f64>,
@@ -117,8 +120,9 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path) -> Result<()> {
     let retained_roots = scenario.chain.retained_roots;
     let write_bytes = args.write_mib << 20;
     let began = Instant::now();
-    let mut store =
-        Store::open(dir, Options { retained_roots, write_bytes, ..Options::default() })?;
+    let delta_bytes = args.delta_mib << 20;
+    let options = Options { retained_roots, write_bytes, delta_bytes, ..Options::default() };
+    let mut store = Store::open(dir, options)?;
     println!("opened in {:.2?}, {}", began.elapsed(), in_use(dir)?);
     let validators = Validators::new(scenario.seed, &scenario.chain);
     let mut head = store.head().context("the first state is not complete")?;

@@ -90,14 +90,17 @@ pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) 
 fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
     let blocks_that_fit = share(settings, OLD_BLOCKS_DIVISOR) / Options::SAVED_BLOCK_MEMORY_BYTES;
+    let history_bytes = share(settings, HISTORY_DIVISOR) as usize;
     Options {
         network: network.id,
         genesis: network.signed_genesis(),
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
         retained_blocks: settings.retained_blocks.map_or(blocks_that_fit, u64::from),
-        history_bytes: share(settings, HISTORY_DIVISOR) as usize,
+        history_bytes,
         heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
         write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
+        // Deltas have no share of their own. They use what the history and the write under way leave of theirs.
+        delta_bytes: history_bytes + 2 * share(settings, WRITE_DIVISOR) as usize,
         give_up_root: settings.give_up_root,
         ..defaults
     }

@@ -9,27 +9,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
+use super::deltas::HeldDeltas;
 use super::device::OnDevice;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
 use super::note::Note;
 use super::parity::HeadParity;
-use super::record::{Location, LogPosition, RecordKind};
-use super::records::Records;
+use super::prefetch::{BLOCK_BYTES, runs};
+use super::record::{self, Location, LogPosition, RecordKind};
+use super::records::{Records, deltas_in};
 use super::scan::{Found, Scanner};
 use super::system::{Cache, File, Lock};
 use crate::{Error, Result};
-
-/// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
-const SAMPLE_ONE_IN: usize = 15;
-
-/// Records that lie closer together than a block of the device are prefetched as one.
-const BLOCK_BYTES: u64 = 4 << 10;
 
 /// So many places of damage are remembered. Any others are met again once those are mended.
 const MAX_SUSPECTS: usize = 64;
@@ -47,6 +43,9 @@ pub(crate) struct Log {
     salt: u64,
     network: u64,
     files: RwLock<BTreeMap<u32, Arc<dyn File>>>,
+    deltas: HeldDeltas,
+    /// See [`Self::cold_reads`].
+    pub(super) cold_reads: AtomicU64,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -100,6 +99,8 @@ impl Log {
             salt,
             network,
             files: RwLock::new(files),
+            deltas: HeldDeltas::new(end),
+            cold_reads: AtomicU64::new(0),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
@@ -113,6 +114,10 @@ impl Log {
 
     pub(crate) fn folder(&self) -> &Folder {
         &self.folder
+    }
+
+    pub(crate) fn deltas(&self) -> &HeldDeltas {
+        &self.deltas
     }
 
     pub(crate) fn salt(&self) -> u64 {
@@ -192,6 +197,7 @@ impl Log {
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
         let parts = records.seal_in_parts(self.salt, start);
+        self.deltas.append(deltas_in(&parts, start), LogPosition { offset: end, ..start });
         let offset = start.offset.into();
         let mut appends = parity.lock_appends();
         self.note_failure(appends.push(&parts, queued.is_some()))?;
@@ -415,9 +421,15 @@ impl Log {
         kind: RecordKind,
         buffer: &mut [u8],
     ) -> Result<Range<usize>> {
+        let len = buffer.len();
+        if kind == RecordKind::Delta
+            && self.deltas.read(location, buffer)
+            && let Some((_, body)) = record::open(self.salt, location.start, buffer)
+        {
+            return Ok(len - body.len()..len);
+        }
         let missing = || Error::Damaged(format!("{:08}.log is missing", location.start.file));
         let file = self.file(location.start.file).ok_or_else(missing)?;
-        let len = buffer.len();
         let error = match self.folder.read(&file, buffer, location.start.offset.into()) {
             Ok(()) => match self.folder.open_record(&file, self.salt, location.start, buffer)? {
                 Some((found, body)) if found.read_as() == kind => {
@@ -489,27 +501,10 @@ impl Log {
         *self.kept_base.lock()
     }
 
-    /// Whether a sample of `records` is in the page cache.
-    pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
-        let is_cached = |Location { start, .. }| {
-            self.file(start.file).is_none_or(|file| file.is_cached(start.offset.into()))
-        };
-        records.step_by(SAMPLE_ONE_IN).all(is_cached)
-    }
-
-    /// Has the device start on all of `records` at once. Read one by one, they take ten times as long.
-    pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
-        for (number, bytes) in runs(records) {
-            if let Some(file) = self.file(number) {
-                file.prefetch(bytes);
-            }
-        }
-    }
-
     /// A log from which just these `records` can be read, as the device has them.
     pub(crate) fn on_device(&self, records: impl Iterator<Item = Location>) -> Self {
         let mut files = BTreeMap::new();
-        for (number, bytes) in runs(records) {
+        for (number, bytes) in runs(records, BLOCK_BYTES) {
             if let Some(file) = self.file(number) {
                 files.entry(number).or_insert_with(|| OnDevice::new(file)).load(bytes);
             }
@@ -519,15 +514,4 @@ impl Log {
         let note = Note::new(start, None);
         Self::new(self.folder.clone(), Box::new(()), files.collect(), self.header(start), note)
     }
-}
-
-/// The file and the bytes of each run of adjoining `records`, ascending.
-fn runs(records: impl Iterator<Item = Location>) -> Vec<(u32, Range<u64>)> {
-    let mut records = Vec::from_iter(records);
-    records.sort_unstable();
-    let adjoin = |a: &Location, b: &Location| {
-        a.start.file == b.start.file && a.end() + BLOCK_BYTES >= b.start.offset.into()
-    };
-    let span = |run: &[Location]| run[0].start.offset.into()..run[run.len() - 1].end();
-    records.chunk_by(adjoin).map(|run| (run[0].start.file, span(run))).collect()
 }

@@ -5,6 +5,7 @@
 mod buffers;
 mod clone;
 mod cut;
+mod deltas;
 mod device;
 mod direct;
 mod folder;
@@ -17,7 +18,9 @@ mod note;
 mod os;
 mod ownership;
 mod parity;
+mod parts;
 mod pin;
+mod prefetch;
 mod probe;
 mod protect;
 mod record;
@@ -29,6 +32,7 @@ mod stretch;
 mod system;
 
 pub use self::buffers::mapped_buffer_bytes;
+pub(crate) use self::deltas::HeldDeltas;
 pub(crate) use self::device::{OnDevice, restore};
 pub(crate) use self::folder::{Folder, Name};
 pub(crate) use self::frozen::Frozen;

@@ -73,10 +73,9 @@ impl Location {
 /// What a record holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordKind {
-    /// All leaves under one path of one tree.
-    Page = 1,
-    /// All changes to a page since it was written.
-    Delta,
+    /// A page and a delta of formats 10 to 12.
+    ReleasedPage = 1,
+    ReleasedDelta,
     /// That a path of a tree has no leaves.
     Clear,
     /// A contract's code.
@@ -87,9 +86,9 @@ pub(crate) enum RecordKind {
     PageLocations,
     /// In a snapshot, where some code is.
     CodeLocations,
-    /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
-    HeldPage,
-    HeldDelta,
+    /// A held page and a held delta of formats 10 to 12.
+    ReleasedHeldPage,
+    ReleasedHeldDelta,
     /// In format 10, which of the records before it are live.
     Inventory,
     /// In a snapshot, where some small codes are.
@@ -110,6 +109,13 @@ pub(crate) enum RecordKind {
     Proofs,
     /// All deletions up to some position. Only a replay without a snapshot needs it.
     Deletions = 32,
+    /// All leaves under one path of one tree.
+    Page = 48,
+    /// All changes to a page since it was written.
+    Delta,
+    /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
+    HeldPage,
+    HeldDelta,
 }
 
 impl RecordKind {
@@ -135,6 +141,10 @@ impl RecordKind {
             Undo,
             Proofs,
             Deletions,
+            ReleasedPage,
+            ReleasedDelta,
+            ReleasedHeldPage,
+            ReleasedHeldDelta,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }
@@ -142,10 +152,16 @@ impl RecordKind {
     /// The kind that a reader takes it for.
     pub(super) fn read_as(self) -> Self {
         match self {
-            Self::HeldPage => Self::Page,
-            Self::HeldDelta => Self::Delta,
+            Self::HeldPage | Self::ReleasedPage | Self::ReleasedHeldPage => Self::Page,
+            Self::HeldDelta | Self::ReleasedDelta | Self::ReleasedHeldDelta => Self::Delta,
             kind => kind,
         }
+    }
+
+    /// The kind that a page or a delta has been read as, if it is of formats 10 to 12. `before_body` ends with its kind.
+    pub(crate) fn released(before_body: &[u8]) -> Option<Self> {
+        let byte = before_body.last().filter(|byte| **byte < Self::Page as u8)?;
+        Self::from_byte(*byte).map(Self::read_as)
     }
 }
 

@@ -133,6 +133,25 @@ impl Part {
     }
 }
 
+/// Each delta of the `parts` that have been sealed for `start`, with its place. No delta is shared.
+pub(super) fn deltas_in(
+    parts: &[Part],
+    mut start: LogPosition,
+) -> impl Iterator<Item = (LogPosition, &[u8])> {
+    let records = parts.iter().flat_map(move |part| {
+        let mut at = start;
+        start = start.after(part.len() as u64);
+        let mut rest = if let Bytes::Own(bytes) = &part.0 { &bytes[..] } else { &[] };
+        std::iter::from_fn(move || {
+            let len = u32::from_le_bytes(*rest.first_chunk()?);
+            let record = (at, rest.split_off(..len as usize)?);
+            at = at.after(len.into());
+            Some(record)
+        })
+    });
+    records.filter(|(_, record)| record[FRAME_BYTES] == RecordKind::Delta as u8)
+}
+
 impl Records {
     /// Adds a record whose body `fill` appends, and returns its place in the batch.
     pub(crate) fn push(

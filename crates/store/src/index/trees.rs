@@ -190,6 +190,11 @@ impl Index {
         self.history.reverts(children, nibble)
     }
 
+    /// The memory that earlier versions take.
+    pub(crate) fn history_bytes(&self) -> usize {
+        self.history.memory_bytes()
+    }
+
     pub(crate) fn version(&self) -> Version {
         self.history.version()
     }

@@ -1,6 +1,7 @@
 //! Which files are compacted next.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use alloy_rlp::Encodable;
 
@@ -111,4 +112,35 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CompactionMode) -> 
     }
     // The last step ends in a commit too, however little it moves, and the gain must pay for that.
     if gain_bytes > commit_bytes { chosen } else { BTreeSet::new() }
+}
+
+/// The `removable` files whose pages have the most in deltas for their size, up to a 64th of all live records. Compacting
+/// them *folds* those deltas into their pages. That moves at most `cost` bytes to fold one, and fits in `free_bytes`.
+pub(super) fn files_to_fold(
+    writer: &Writer,
+    removable: Range<u32>,
+    cost: u64,
+    free_bytes: u64,
+) -> BTreeSet<u32> {
+    let space = writer.space();
+    let options = writer.options();
+    let mut files = Vec::from_iter(space.files());
+    files.retain(|(number, file)| {
+        let can_go = removable.contains(number) && !file.is_shared && !file.is_pinned;
+        can_go && file.delta_bytes > file.live_bytes / cost
+    });
+    files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.delta_bytes);
+    let mut chosen = BTreeSet::new();
+    let mut moved_bytes = 0;
+    for (number, file) in files {
+        let with_file = moved_bytes + file.live_bytes + file.delta_bytes;
+        if with_file > space.compacted_together_bytes(options) && !chosen.is_empty() {
+            break;
+        }
+        if options.with_parity(with_file) <= free_bytes {
+            chosen.insert(number);
+            moved_bytes = with_file;
+        }
+    }
+    chosen
 }

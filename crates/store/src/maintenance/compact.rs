@@ -3,6 +3,9 @@
 //! A page whose base is moved is merged with its delta on the way, so compaction also does the
 //! rewriting that the page would soon have needed. Pages that only held roots read are moved as
 //! they are, so no root keeps a file from going.
+//!
+//! Pages move in the order in which they lie, so a download's runs of keys stay whole. A page that a block has
+//! written again has left its run, and costs each scan one more I/O. So compaction can *gather* it back.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -12,7 +15,7 @@ use larkspur_trie::{Path, Tree};
 
 use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::files::{Location, RecordKind};
-use crate::index::{Cell, HeldPage, IndexedPage, fold_pages};
+use crate::index::{Cell, HeldPage, Index, IndexedPage, fold_pages};
 use crate::pages::RawPage;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
@@ -27,11 +30,16 @@ pub(super) struct Compaction {
     codes: Vec<(Location, B256)>,
     /// Listed once `pages` is empty, since any of those can become held until then.
     held: Option<Vec<(Location, HeldPage)>>,
+    /// The pages that this step has gathered.
+    gathered: BTreeSet<(Tree, Path)>,
 }
 
 impl Compaction {
-    /// Asks the index what is in `files`. Their garbage is never read, so rot in it is harmless.
-    pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Self {
+    /// Asks the index what is in `files`, if there are any. Their garbage is never read, so rot in it is harmless.
+    pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Option<Self> {
+        if files.is_empty() {
+            return None;
+        }
         let index = writer.shared().index.read();
         let is_inside = |record: &Location| files.contains(&record.start.file);
         let pages = fold_pages(&index, writer.options(), |pages: &mut Vec<_>, page| {
@@ -42,7 +50,14 @@ impl Compaction {
         let pages = pages.concat();
         let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
         let codes = codes.map(|(hash, record)| (*record, *hash)).collect();
-        Self { pages: last_first(pages), codes: last_first(codes), held: None, files }
+        let gathered = BTreeSet::new();
+        Some(Self {
+            pages: last_first(pages),
+            codes: last_first(codes),
+            held: None,
+            gathered,
+            files,
+        })
     }
 
     pub(super) fn is_done(&self) -> bool {
@@ -55,16 +70,18 @@ impl Compaction {
         files.map(|(_, file)| file.live_bytes).sum()
     }
 
-    /// Moves about `bytes` of records.
+    /// Moves about `bytes` of records. If it `gathers`, up to half of those may be from other files.
     pub(super) fn step(
         &mut self,
         writer: &mut Writer,
         bytes: u64,
+        gathers: bool,
         durability: Durability,
     ) -> Result<()> {
         let mut changes = Changes::default();
+        self.gathered.clear();
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
-            let pages = self.next_pages(writer, bytes - changes.records.len() as u64);
+            let pages = self.next_pages(writer, bytes - changes.records.len() as u64, gathers);
             let groups = groups(&pages, writer.options());
             let move_pages = |pages: &&[IndexedPage]| self.move_pages(writer, pages);
             let parts = if pages.len() >= PARALLEL_PAGES {
@@ -105,7 +122,7 @@ impl Compaction {
     }
 
     /// The next pages that still have a record in its files. Moving them writes about `bytes`.
-    fn next_pages(&mut self, writer: &Writer, bytes: u64) -> Vec<IndexedPage> {
+    fn next_pages(&mut self, writer: &Writer, bytes: u64, gathers: bool) -> Vec<IndexedPage> {
         let index = writer.shared().index.read();
         let mut pages = Vec::new();
         let mut taken_bytes = 0;
@@ -114,13 +131,40 @@ impl Compaction {
             for (_, (tree, path)) in places.into_iter().rev() {
                 if let Cell::Page { node, stored } = index.cell(tree, &path)
                     && let Some(record) = stored.records().find(|record| self.has(record))
+                    && !self.gathered.contains(&(tree, path))
                 {
-                    taken_bytes += record.bytes();
-                    pages.push(IndexedPage { tree, path, node, stored });
+                    let page = IndexedPage { tree, path, node, stored };
+                    if gathers && let Some(siblings) = self.siblings_to_gather(&index, &page) {
+                        self.gathered.extend(siblings.iter().map(|page| (tree, page.path)));
+                        taken_bytes += siblings.iter().map(|it| it.stored.bytes()).sum::<u64>();
+                        pages.extend(siblings);
+                    } else {
+                        taken_bytes += record.bytes();
+                        pages.push(page);
+                    }
                 }
             }
         }
         pages
+    }
+
+    /// All pages of the branch above `page`, ascending, if most of their bytes have to move anyway.
+    fn siblings_to_gather(&self, index: &Index, page: &IndexedPage) -> Option<Vec<IndexedPage>> {
+        let tree = page.tree;
+        let parent = Path::new(page.path.first_key(), page.path.depth().checked_sub(1)?);
+        let Cell::Branch { id, .. } = index.cell(tree, &parent) else { return None };
+        let mut siblings = Vec::new();
+        let mut bytes = 0;
+        let mut moving_bytes = 0;
+        for (nibble, cell) in (0..).zip(index.cells(id)) {
+            let Cell::Page { node, stored } = *cell else { continue };
+            siblings.push(IndexedPage { tree, path: parent.child(nibble), node, stored });
+            bytes += stored.base().bytes();
+            if self.has(&stored.base()) {
+                moving_bytes += stored.base().bytes();
+            }
+        }
+        (2 * moving_bytes > bytes).then_some(siblings)
     }
 
     /// The fewest pages that a step takes. They are fewer if they are so large that they have over `bytes`.
@@ -139,6 +183,10 @@ impl Compaction {
 
     fn has(&self, record: &Location) -> bool {
         self.files.contains(&record.start.file)
+    }
+
+    fn moves_base_of(&self, page: &IndexedPage) -> bool {
+        self.has(&page.stored.base()) || self.gathered.contains(&(page.tree, page.path))
     }
 
     fn move_held(&mut self, writer: &Writer, bytes: u64, out: &mut Changes) -> Result<()> {
@@ -167,7 +215,7 @@ impl Compaction {
         let shared = writer.shared();
         let mut out = Changes::default();
         let (whole, others): (Vec<IndexedPage>, Vec<_>) =
-            pages.iter().partition(|page| self.has(&page.stored.base()));
+            pages.iter().partition(|page| self.moves_base_of(page));
         let deltas = others.iter().filter_map(|page| page.stored.delta());
         // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
         let records = whole.iter().flat_map(|page| page.stored.records()).chain(deltas.clone());
@@ -186,6 +234,8 @@ impl Compaction {
             if stored.delta().is_some() {
                 drafts.push(Draft::moved(tree, raw)?);
             } else {
+                // The pages before it are written first, so that their order stays.
+                write_drafts(&mut std::mem::take(&mut drafts), writer.options(), &mut out)?;
                 let record =
                     out.records.push(RecordKind::Page, |out| out.extend_from_slice(raw.base()));
                 out.moved(tree, path, Content::Page { node, base: None, record });

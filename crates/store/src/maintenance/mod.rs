@@ -8,6 +8,7 @@ mod budget;
 mod choice;
 mod collect;
 mod compact;
+mod deltas;
 mod reclaim;
 mod repack;
 mod reserve;
@@ -18,6 +19,7 @@ mod snapshot_schedule;
 use self::bound::RecentFlat;
 use self::collect::Collector;
 use self::compact::Compaction;
+use self::deltas::{Folding, Warming};
 pub(crate) use self::repack::{Repacking, join_branches};
 use self::reserve::Reserve;
 pub(crate) use self::snapshot::{Loaded, load_snapshot, write_base_snapshot};
@@ -33,6 +35,8 @@ pub(crate) struct Maintenance {
     repacking: Option<Repacking>,
     /// What has been written and deleted since the last repacking began. At an opening that is not known.
     changed_bytes: u64,
+    warming: Option<Warming>,
+    folding: Folding,
     collector: Collector,
     reserve: Reserve,
     recent_flat: RecentFlat,
@@ -55,6 +59,7 @@ impl Maintenance {
             // No opening goes on with the draft of an earlier one, and a full disk needs its room.
             log.folder().remove(Name::SnapshotDraft)?;
         }
+        writer.make_way_for(0);
         let mut collector = Collector::default();
         let mut recent_flat = RecentFlat::default();
         recent_flat.observe(writer.meta(), collector.take_flat_bytes(writer.meta()));
@@ -63,6 +68,8 @@ impl Maintenance {
             compaction: None,
             repacking: None,
             changed_bytes: u64::MAX,
+            warming: None,
+            folding: Folding::new(writer),
             collector,
             reserve: Reserve::find(log.folder())?,
             recent_flat,

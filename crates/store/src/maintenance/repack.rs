@@ -7,7 +7,7 @@
 //! A pass goes file by file, so that what it replaces can soon be compacted.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
@@ -21,9 +21,6 @@ use crate::{Error, Result};
 /// A page is written again if its delta and its deleted leaves are a 32nd of it. That is the most
 /// that compaction pays to free a byte.
 const WASTE_DIVISOR: u64 = 32;
-
-/// A file is compacted for its pages' deltas if those are an eighth of it. Usual deltas seldom are.
-const DELTAS_DIVISOR: u64 = 8;
 
 /// One pass over the store.
 #[derive(Debug)]
@@ -69,9 +66,8 @@ impl Repacking {
             let pages = self.next_pages(writer, bytes - read_bytes);
             for (indexed, raw) in pages.iter().zip(writer.shared().read_pages(&pages)) {
                 read_bytes += indexed.stored.bytes();
-                let (page, base) = raw?.decode_with_base()?;
-                let delta_bytes = indexed.stored.delta().map_or(0, |delta| delta.bytes());
-                let waste_bytes = delta_bytes + base.lost_bytes(&page) as u64;
+                let (page, lost_bytes) = raw?.decode_with_loss()?;
+                let waste_bytes = indexed.stored.delta_bytes() + lost_bytes as u64;
                 if is_tiny(writer, indexed) || waste_bytes > indexed.stored.bytes() / WASTE_DIVISOR
                 {
                     due.push(Due::of(indexed.tree, &page));
@@ -123,25 +119,6 @@ pub(crate) fn join_branches(writer: &mut Writer, branches: &mut &[(Tree, Path)])
         }
     }
     rewrite(writer, &due)
-}
-
-/// The file before `tail` whose pages have the most in deltas, if moving them is worth it and fits in
-/// `free_bytes`. Compacting it merges those deltas, which is all the repacking that an incomplete store can have.
-pub(super) fn file_with_most_deltas(writer: &Writer, tail: u32, free_bytes: u64) -> Option<u32> {
-    let mut delta_bytes = BTreeMap::<u32, u64>::new();
-    Walk::all().advance(&writer.shared().index.read(), |page| {
-        if let Some(delta) = page.stored.delta() {
-            *delta_bytes.entry(page.stored.base().start.file).or_default() += delta.bytes();
-        }
-        true
-    });
-    let worth_it = writer.space().files().filter_map(|(number, file)| {
-        let bytes = *delta_bytes.get(&number)?;
-        let fits = writer.options().with_parity(file.live_bytes + bytes) <= free_bytes;
-        let can_move = number < tail && !file.is_shared && fits;
-        (can_move && bytes > file.bytes / DELTAS_DIVISOR).then_some((bytes, number))
-    });
-    worth_it.max().map(|(_, number)| number)
 }
 
 /// Whether a page may have to be merged, or to go back inline.

@@ -8,10 +8,11 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, precedes};
+use larkspur_trie::{Kind, Malformed, Path, SplitKey, Value, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
-use crate::codec::{put_bytes, require, take_bytes, take_hash};
+use super::scan::Run;
+use crate::codec::{put_bytes, put_number, require, take, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -57,67 +58,76 @@ fn encode_change(
     out.extend_from_slice(&key.0);
     put_bytes(value.of(buffer), out);
     if kind == Kind::Account {
-        let mut nested = Vec::new();
+        let start = out.len();
+        out.push(0);
         if !same_slots && new.is_some() {
-            let from = unpack_inline(buffer, old_slots.range())?;
-            let to = unpack_inline(buffer, slots.range())?;
-            let differing = differing(buffer, (old_slots, &from), (slots, &to));
-            encode_changes(Kind::Slot, buffer, differing, &mut nested)?;
+            encode_inline_changes(old_slots.within(buffer), slots.within(buffer), out)?;
+            set_length(start, out);
         }
-        put_bytes(&nested, out);
     }
     Ok(())
 }
 
-/// The slots of two packed lists, without those that lie where both start or end with the same bytes.
-fn differing<'a>(
-    buffer: &[u8],
-    (old, from): (Extent, &'a [Entry]),
-    (new, to): (Extent, &'a [Entry]),
-) -> (&'a [Entry], &'a [Entry]) {
-    const WORD: usize = 16;
-    let old_bytes = old.of(buffer);
-    let new_bytes = new.of(buffer);
-    let starts = old_bytes.as_chunks::<WORD>().0.iter().zip(new_bytes.as_chunks::<WORD>().0);
-    let first = old.range().start + WORD * starts.take_while(|(a, b)| a == b).count();
-    let ends = old_bytes.as_rchunks::<WORD>().1.iter().rev();
-    let ends = ends.zip(new_bytes.as_rchunks::<WORD>().1.iter().rev());
-    let end = old.range().end - WORD * ends.take_while(|(a, b)| a == b).count();
-
-    let before = from.partition_point(|slot| slot.value.range().end <= first);
-    let from = &from[before..];
-    let to = &to[before..];
-    // A packed key depends on the one before it, so the same bytes do not show that it is the same.
-    let is_same = |(a, b): &(&Entry, &Entry)| {
-        let at = a.value.range();
-        let other = b.value.range();
-        at.start >= end
-            && (old.range().end - at.start, at.len())
-                == (new.range().end - other.start, other.len())
-            && a.key == b.key
+/// Appends the changes that turn some inline storage into another. Neither is decoded.
+fn encode_inline_changes(
+    from: Value<'_>,
+    to: Value<'_>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let mut put = |key: SplitKey<'_>, value: &[u8]| {
+        out.extend_from_slice(&key.join().0);
+        put_bytes(value, out);
     };
-    let after = from.iter().rev().zip(to.iter().rev()).take_while(is_same).count();
-    (&from[..from.len() - after], &to[..to.len() - after])
+    let mut from = Run::of(&Path::ROOT, from);
+    let mut to = Run::of(&Path::ROOT, to);
+    let mut next_old = from.next(Kind::Slot)?;
+    while let Some(new) = to.next(Kind::Slot)? {
+        let mut is_same = false;
+        while let Some(old) = next_old.take_if(|old| !new.key.precedes(old.key)) {
+            if old.key == new.key {
+                is_same = old.value.as_slice() == new.value.as_slice();
+            } else {
+                put(old.key, &[]);
+            }
+            next_old = from.next(Kind::Slot)?;
+        }
+        if !is_same {
+            put(new.key, new.value.as_slice());
+        }
+    }
+    while let Some(old) = next_old {
+        put(old.key, &[]);
+        next_old = from.next(Kind::Slot)?;
+    }
+    Ok(())
 }
 
-/// The entries after the changes that fill `range` of `buffer`. `applies` is shown the key and the
-/// bytes of each change, in ascending order, and says whether it is made.
+/// Puts the length of all that follows the byte at `start` of `out` in the place of that byte.
+fn set_length(start: usize, out: &mut Vec<u8>) {
+    let len = out.len() - start - 1;
+    if len < 0x80 {
+        out[start] = len as u8;
+    } else {
+        let mut number = Vec::new();
+        put_number(len, &mut number);
+        out.splice(start..=start, number);
+    }
+}
+
+/// The entries after the changes that fill `range` of `buffer`. `note` is shown the key of each.
 pub(super) fn apply_changes(
     kind: Kind,
     buffer: &mut Vec<u8>,
     mut entries: &[Entry],
     mut range: Range<usize>,
-    applies: &mut dyn FnMut(&B256, Range<usize>) -> bool,
+    note: &mut dyn FnMut(&B256),
 ) -> Result<Vec<Entry>, Malformed> {
     let mut merged = Vec::with_capacity((entries.len() + range.len() / 32).next_power_of_two());
     let mut last = None;
     while !range.is_empty() {
-        let start = range.start;
         let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;
         require(last.replace(key).is_none_or(|last| precedes(&last, &key)))?;
-        if !applies(&key, start..range.start) {
-            continue;
-        }
+        note(&key);
         let before;
         (before, entries) = entries.split_at(count_before(entries, &key));
         merged.extend_from_slice(before);
@@ -130,7 +140,7 @@ pub(super) fn apply_changes(
         let mut slots = old.map_or_else(Extent::default, |old| old.slots);
         if !nested.is_empty() {
             let old = unpack_inline(buffer, slots.range())?;
-            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut |_, _| true)?;
+            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut |_| {})?;
             let mut packed = Vec::with_capacity(slots.range().len() + nested.range().len());
             pack(INLINE, buffer, &new, &mut packed);
             slots = Extent::append(&packed, buffer);
@@ -141,24 +151,44 @@ pub(super) fn apply_changes(
     Ok(merged)
 }
 
-/// Appends the encoded `changes`, and among them in their order the `others`, each with its key.
-pub(super) fn merge_changes<'a>(
+/// Takes the changes whose keys come `before` some key off the front of `changes`.
+#[inline(always)]
+pub(super) fn take_changes<'a>(
     kind: Kind,
-    changes: &[u8],
-    others: impl Iterator<Item = (&'a B256, &'a [u8])>,
-    out: &mut Vec<u8>,
-) -> Result<(), Malformed> {
-    let mut rest = 0..changes.len();
-    for (key, other) in others {
-        let start = rest.start;
-        while !rest.is_empty() && changes[rest.clone()] < key.0[..] {
-            take_change(kind, changes, &mut rest)?;
-        }
-        out.extend_from_slice(&changes[start..rest.start]);
-        out.extend_from_slice(other);
+    changes: &mut &'a [u8],
+    before: impl Fn(&B256) -> bool,
+) -> Result<&'a [u8], Malformed> {
+    let all = *changes;
+    while first_key(changes).is_some_and(&before) {
+        Change::take(kind, changes)?;
     }
-    out.extend_from_slice(&changes[rest]);
-    Ok(())
+    Ok(&all[..all.len() - changes.len()])
+}
+
+/// The key of the first of `changes`.
+#[inline(always)]
+pub(super) fn first_key(changes: &[u8]) -> Option<&B256> {
+    changes.first_chunk::<32>().map(Into::into)
+}
+
+/// One change, among the bytes that it was read from.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Change<'a> {
+    pub key: &'a B256,
+    /// Empty for a deletion.
+    pub value: &'a [u8],
+    /// The changes to an account's inline storage.
+    pub nested: &'a [u8],
+}
+
+impl<'a> Change<'a> {
+    #[inline(always)]
+    pub(super) fn take(kind: Kind, rest: &mut &'a [u8]) -> Result<Self, Malformed> {
+        let key = take(rest, size_of::<B256>())?.try_into().map_err(|_| Malformed)?;
+        let value = take_bytes(rest)?;
+        let nested = if kind == Kind::Account { take_bytes(rest)? } else { &[] };
+        Ok(Self { key, value, nested })
+    }
 }
 
 /// The first change in `range`, as an entry whose `slots` are the nested changes.

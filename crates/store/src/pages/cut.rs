@@ -10,6 +10,7 @@ use larkspur_trie::{
     Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Proven, ProvenRange, ProvenSubtree, Span, Tree,
 };
 
+use super::hashes::sections_among;
 use super::keeps_hashes;
 use crate::Options;
 
@@ -149,8 +150,8 @@ impl<'a> Cut<'a> {
             let parent = || Path::new(path.first_key(), path.depth() - 1);
             // A small subtree that does not fit stays loose, since the hashes of its children are not known.
             if fits && (at.start < split_end || path.depth() == 0 || is_split(parent())) {
-                let small = subtrees.iter().filter(|it| it.is_small());
-                let keeps = keeps_hashes(path, bytes, small.map(|it| &it.subtree.path));
+                let sections = sections_among(subtrees).map(|it| &it.subtree.path);
+                let keeps = keeps_hashes(path, bytes, sections);
                 let subtrees = if keeps { subtrees } else { &subtrees[..1] };
                 cuts.push(Self { subtrees, links: &links[linked], bytes });
             }

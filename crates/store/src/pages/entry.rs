@@ -90,12 +90,12 @@ impl Entry {
     }
 }
 
-/// By how much the leaves, with their inline storage, have shrunk `from` one list `to` another.
-pub(super) fn lost_bytes(from: &[Entry], to: &[Entry]) -> usize {
+/// By how much the leaves, with their inline storage, have grown `from` one list `to` another.
+pub(super) fn grown_bytes(from: &[Entry], to: &[Entry]) -> i64 {
     let bytes = |entries: &[Entry]| -> usize {
         entries.iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes()).sum()
     };
-    bytes(from).saturating_sub(bytes(to))
+    bytes(to) as i64 - bytes(from) as i64
 }
 
 /// How many of `entries` come before `key`.
@@ -149,7 +149,8 @@ pub(super) fn pack(
     entries: &[Entry],
     out: &mut Vec<u8>,
 ) {
-    let mut packer = Packer::after(kind, path.first_key());
+    let Some(first) = entries.first() else { return };
+    let mut packer = Packer::under(kind, path, &first.key);
     for Entry { key, value, slots } in entries {
         packer.pack(key, value.within(buffer), out);
         if kind == Kind::Account {
@@ -161,10 +162,12 @@ pub(super) fn pack(
 /// Appends the slots at these indexes, which lie under `path`, to `out`.
 #[inline]
 pub(crate) fn pack_slots(path: &Path, slots: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
-    Packer::after(Kind::Slot, path.first_key()).pack_all(slots, at, out);
+    if let Some(first) = slots.keys()[at.clone()].first() {
+        Packer::under(Kind::Slot, path, first).pack_all(slots, at, out);
+    }
 }
 
-/// The same for accounts. `inline` gives the inline storage of the one at an index.
+/// The same for one account or more. `inline` gives the inline storage of the one at an index.
 #[inline]
 pub(super) fn pack_accounts<'a>(
     path: &Path,
@@ -173,7 +176,7 @@ pub(super) fn pack_accounts<'a>(
     mut inline: impl FnMut(usize) -> Option<(&'a Leaves, Range<usize>)>,
     out: &mut Vec<u8>,
 ) {
-    let mut packer = Packer::after(Kind::Account, path.first_key());
+    let mut packer = Packer::under(Kind::Account, path, &accounts.keys()[at.start]);
     for index in at {
         packer.pack(&accounts.keys()[index], accounts.value_within(index), out);
         match inline(index) {

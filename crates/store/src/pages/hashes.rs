@@ -1,16 +1,22 @@
 //! Hashing pages, many at a time, so that the processor's lanes stay full.
 //!
-//! A page keeps the hash of each of its largest small subtrees. A change costs the leaves of one of
-//! those, and then the few branches between them and the page's own node.
+//! A page keeps the hash of each of its sections. A change costs the leaves of one of those, and then the few
+//! branches between them and the page's own node.
 
 use std::ops::Range;
 
 use larkspur_trie::{
-    Branches, Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble, shared_nibbles,
+    Hasher, Kind, Leaves, Malformed, NodeRef, Parts, Path, ProvenSubtree, SMALL_SUBTREE, Subtree,
+    nibble, shared_nibbles,
 };
 
 use super::entry::Entry;
 use super::page::Page;
+use crate::codec::require;
+
+/// The most leaves of a usual section. Hashing so many takes as long as hashing the sixteen more branches that a
+/// page would have above smaller ones. A page itself has only one branch to spare, and is divided sooner.
+const SECTION_LEAVES: usize = 2 * SMALL_SUBTREE;
 
 /// Subtrees that one hasher takes: enough to fill its lanes, and few enough to stay in the cache.
 const HASHED_TOGETHER: usize = 64;
@@ -57,25 +63,26 @@ impl<'a> Section<'a> {
         })
     }
 
-    fn for_each_small(&self, visit: &mut impl FnMut(&Path)) {
-        if self.at.len() <= SMALL_SUBTREE {
+    /// Shows `visit` its own path if it has at most `most_leaves`, and otherwise those of its usual sections.
+    fn for_each_small(&self, most_leaves: usize, visit: &mut impl FnMut(&Path)) {
+        if self.at.len() <= most_leaves {
             visit(&self.path);
         } else {
             for child in self.children() {
-                child.for_each_small(visit);
+                child.for_each_small(SECTION_LEAVES, visit);
             }
         }
     }
 
     /// Adds its largest subtrees that are small or have at most `most_bytes` to `outlines`.
-    /// It takes its own small subtrees off the start of `small`.
+    /// It takes its own usual sections off the start of `small`.
     fn outline<'s>(
         &self,
         most_bytes: usize,
         small: &mut &'s [Subtree],
         outlines: &mut Vec<Outline<'s>>,
     ) {
-        if self.at.len() <= SMALL_SUBTREE || self.bytes() <= most_bytes {
+        if self.at.len() <= SECTION_LEAVES || self.bytes() <= most_bytes {
             let subtrees;
             (subtrees, *small) =
                 small.split_at(small.partition_point(|it| self.path.leads_to(&it.path)));
@@ -91,13 +98,40 @@ impl<'a> Section<'a> {
     pub(super) fn coarse_subtrees(&self, mut small: &[Subtree], most_bytes: usize) -> Vec<Subtree> {
         let mut outlines = Vec::new();
         self.outline(most_bytes, &mut small, &mut outlines);
-        let nodes = hash_outlines(&outlines);
+        let nodes = hash_outlines(outlines.iter().copied());
         outlines.iter().zip(nodes).map(|(it, node)| Subtree { path: it.path, node }).collect()
     }
 }
 
+/// The sections of the page that is the first of `subtrees`. Any others are all that the verifier lists under it.
+pub(super) fn sections_among(subtrees: &[ProvenSubtree]) -> impl Iterator<Item = &ProvenSubtree> {
+    let mut next_leaf = 0;
+    subtrees[usize::from(subtrees.len() > 1)..].iter().filter(move |subtree| {
+        let at = subtree.leaves();
+        let is_section =
+            at.start >= next_leaf && (at.len() <= SECTION_LEAVES || subtrees.len() == 1);
+        if is_section {
+            next_leaf = at.end;
+        }
+        is_section
+    })
+}
+
 impl Page {
-    /// For a page that may keep no hashes of small subtrees. A proof would hash its leaves again at each depth.
+    /// How many leaves lie in the sections that it knows, each of which must have some.
+    pub(super) fn measure_sections(&mut self) -> Result<usize, Malformed> {
+        let (mut all, mut most) = (0, 0);
+        for Subtree { path, .. } in self.known() {
+            let leaves = self.within(path.span()).len();
+            require(leaves > 0)?;
+            all += leaves;
+            most = most.max(leaves);
+        }
+        self.is_coarse = most > SECTION_LEAVES;
+        Ok(all)
+    }
+
+    /// For a page that may keep no hashes of sections. A proof would hash its leaves again at each depth.
     pub(crate) fn learn_hashes_if_it_has_none(&mut self) {
         let is_coarse = std::mem::take(&mut self.is_coarse);
         if is_coarse || self.known().len() <= 1 && self.entries().len() > SMALL_SUBTREE {
@@ -112,7 +146,7 @@ impl Page {
 pub(crate) struct PageHashes {
     /// The node that starts at its path.
     pub node: NodeRef,
-    /// Its largest small subtrees. A page that is small itself is its own.
+    /// Its usual sections. A page that is small itself is its own.
     pub subtrees: Vec<Subtree>,
 }
 
@@ -130,15 +164,12 @@ pub(crate) fn hash_leaves(sections: &[Section<'_>]) -> Vec<NodeRef> {
             page.copy_leaves(at.clone(), &mut leaves);
             hasher.add(Parts::of(page.kind(), &leaves), path.depth());
         }
-        let hashed = hasher.finish();
-        nodes.extend(
-            (0..sections.len()).map(|index| hashed.top(index).expect("a section has a leaf")),
-        );
+        nodes.extend_from_slice(hasher.finish().tops());
     }
     nodes
 }
 
-/// The largest small subtrees of each section. Only those that its page does not know are hashed.
+/// The usual sections that each of these would have as a page. Only those that its page does not know are hashed.
 pub(crate) fn small_subtrees(sections: &[Section<'_>]) -> Vec<Vec<Subtree>> {
     let mut all = Vec::new();
     let mut unknown = Vec::new();
@@ -147,7 +178,7 @@ pub(crate) fn small_subtrees(sections: &[Section<'_>]) -> Vec<Vec<Subtree>> {
         let mut subtrees = Vec::with_capacity(16);
         let known = section.page.known();
         let mut known = &known[known.partition_point(|subtree| subtree.path < section.path)..];
-        section.for_each_small(&mut |path| {
+        section.for_each_small(SMALL_SUBTREE, &mut |path| {
             while known.first().is_some_and(|subtree| subtree.path < *path) {
                 known = &known[1..];
             }
@@ -173,68 +204,33 @@ pub(crate) fn page_hashes(sections: &[Section<'_>]) -> Vec<PageHashes> {
     for (section, subtrees) in sections.iter().zip(&subtrees) {
         outlines.push(Outline { path: section.path, subtrees });
     }
-    let nodes = hash_outlines(&outlines);
+    let nodes = hash_outlines(outlines.into_iter());
     nodes.into_iter().zip(subtrees).map(|(node, subtrees)| PageHashes { node, subtrees }).collect()
 }
 
-/// A part of a page: a path, and all the small subtrees under it.
+/// A part of a page: a path, and all the sections under it.
+#[derive(Clone, Copy)]
 pub(super) struct Outline<'a> {
     pub path: Path,
     pub subtrees: &'a [Subtree],
 }
 
-impl<'a> Outline<'a> {
-    /// The path of its top branch. It must have two subtrees or more.
-    fn branch(&self) -> Path {
-        let [first, last] =
-            [0, self.subtrees.len() - 1].map(|at| self.subtrees[at].path.first_key());
-        Path::new(first, shared_nibbles(first, last))
-    }
-
-    /// The subtrees under each child of the branch at its path.
-    fn children(&self) -> impl Iterator<Item = &'a [Subtree]> + use<'a> {
-        let depth = self.path.depth();
-        self.subtrees.chunk_by(move |a, b| a.path.nibble(depth) == b.path.nibble(depth))
+impl Outline<'_> {
+    #[inline]
+    pub(super) fn add_to(self, hasher: &mut Hasher) {
+        #[cfg(test)]
+        super::work::count_hashed(self.subtrees.len());
+        let none = Leaves::default();
+        let parts = Parts { subtrees: self.subtrees, ..Parts::of(Kind::Slot, &none) };
+        hasher.add(parts, self.path.depth());
     }
 }
 
-/// The node at the top of each outline. The inner nodes of all are hashed a level at a time.
-pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
-    let inner = || outlines.iter().filter(|outline| outline.subtrees.len() > 1);
-    #[cfg(test)]
-    super::work::count_hashed(inner().count());
-    let mut below = Vec::new();
-    for outline in inner() {
-        let branch = outline.branch();
-        if branch.depth() > outline.path.depth() {
-            below.push(Outline { path: branch, ..*outline });
-            continue;
-        }
-        for subtrees in outline.children().filter(|subtrees| subtrees.len() > 1) {
-            let path = Path::new(subtrees[0].path.first_key(), branch.depth() + 1);
-            below.push(Outline { path, subtrees });
-        }
+/// The node at the top of each outline.
+fn hash_outlines<'a>(outlines: impl Iterator<Item = Outline<'a>>) -> Vec<NodeRef> {
+    let mut hasher = Hasher::default();
+    for outline in outlines {
+        outline.add_to(&mut hasher);
     }
-    let below = if below.is_empty() { Vec::new() } else { hash_outlines(&below) };
-    let mut below = below.iter();
-    let mut branches = Branches::default();
-    let mut next_below = || below.next().expect("each inner node below has been hashed");
-    for outline in inner() {
-        let branch = outline.branch();
-        let depth = outline.path.depth();
-        if branch.depth() > depth {
-            branches.add_extension(depth, &branch, next_below());
-            continue;
-        }
-        branches.add(outline.children().map(|subtrees| match subtrees {
-            [only] => (only.path.nibble(depth), &only.node),
-            _ => (subtrees[0].path.nibble(depth), next_below()),
-        }));
-    }
-    let mut hashed = branches.nodes().iter();
-    let top = |outline: &Outline<'_>| match outline.subtrees {
-        [only] => only.node,
-        _ => *hashed.next().expect("each inner node has been hashed"),
-    };
-    outlines.iter().map(top).collect()
+    hasher.finish().tops().to_vec()
 }

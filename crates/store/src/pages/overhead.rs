@@ -1,20 +1,21 @@
 //! What pages may take beside their leaves, so that no choice of keys takes a store past its size limit.
 //!
 //! Keys that share long prefixes can put fifteen lone leaves beside each nibble of a path. As pages, and
-//! even as small subtrees, those would take several times their size. So a branch with too many tiny pages
-//! is one page instead, and a page with too many small subtrees keeps none of their hashes.
-//! A [large](super::large) one keeps those of coarser subtrees.
+//! even as sections, those would take several times their size. So a branch with too many tiny pages
+//! is one page instead, and a page with too many sections keeps none of their hashes.
+//! One of over 256 KiB keeps those of *coarse* sections, of up to 128 KiB.
 
 use larkspur_trie::{Path, Subtree};
 
 use super::hashes::{PageHashes, Section};
+use super::table::row_bytes;
 use crate::Options;
 
 /// What any page takes: its heading, and its part of the snapshot and the reserve.
 const PAGE_BYTES: usize = 300;
 
-/// What a small subtree takes beside its path: its hash, and three lengths.
-const SUBTREE_BYTES: usize = 36;
+/// A page of up to this size is hashed whole, as inline storage of that size is. Its table would take a sixth of it or more.
+const UNDIVIDED_BYTES: usize = 4 << 10;
 
 /// Hashed keys give no page a longer path than this. Below it a path can have hundreds of tiny pages
 /// beside it, so less is allowed for all else.
@@ -28,19 +29,18 @@ pub(crate) fn keeps_hashes<'a>(
     subtrees: impl Iterator<Item = &'a Path>,
 ) -> bool {
     let eighths = if path.depth() > HASHED_DEPTH { 1 } else { 3 };
-    overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
+    leaf_bytes > UNDIVIDED_BYTES && overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
 }
 
 fn overhead_bytes<'a>(path: &Path, subtrees: impl Iterator<Item = &'a Path>) -> usize {
-    let bytes = |subtree: &Path| SUBTREE_BYTES + subtree.depth().div_ceil(2) - path.depth() / 2;
-    PAGE_BYTES + subtrees.map(bytes).sum::<usize>()
+    PAGE_BYTES + subtrees.map(|subtree| row_bytes(subtree, path)).sum::<usize>()
 }
 
 /// The subtrees that the base of `section` lists.
 ///
 /// Coarse ones may take three eighths at any depth. Each 128 KiB of leaves has at most one path with lone leaves
 /// beside it, so in pages of the real size they always fit. And the less of a key is left for that path
-/// inside the page, the less they take: a quarter at nine nibbles, a seventh at thirty.
+/// inside the page, the less they take: under a third at nine nibbles, a sixth at thirty.
 pub(crate) fn kept_subtrees(
     section: &Section<'_>,
     PageHashes { node, subtrees }: PageHashes,
@@ -49,7 +49,7 @@ pub(crate) fn kept_subtrees(
     let path = section.path;
     let bytes = section.bytes();
     let mut most_bytes = options.coarse_subtree_bytes();
-    // Above 512 KiB there could be too many branches between the small subtrees, which each change hashes.
+    // Above 512 KiB there could be too many branches between the usual sections, which each change hashes.
     if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, subtrees.iter().map(|it| &it.path)) {
         return subtrees;
     }
@@ -119,10 +119,5 @@ impl Options {
     /// The most that a coarse subtree has: 128 KiB. Only a page of more than twice that has any.
     fn coarse_subtree_bytes(&self) -> usize {
         self.page_bytes.max(1) * 4
-    }
-
-    /// The least size of a base with coarse subtrees: 192 KiB, since packing saves at most a quarter.
-    pub(crate) fn least_coarse_base_bytes(&self) -> u64 {
-        self.coarse_subtree_bytes() as u64 * 3 / 2
     }
 }

@@ -78,7 +78,7 @@ pub(crate) struct Page {
     /// Subtrees whose hashes need not be computed, ascending. Each is right for the present
     /// leaves: whatever changes a leaf forgets the subtrees above it.
     known: Vec<Subtree>,
-    /// Whether its base has hashes of larger subtrees in place of some small ones, which are yet to be learned.
+    /// Whether it has a section with more leaves than usual, whose inner hashes are yet to be learned.
     pub(super) is_coarse: bool,
 }
 
@@ -181,15 +181,9 @@ impl Page {
     pub(crate) fn apply(&mut self, changes: &[u8]) -> Result<(), Malformed> {
         let range = Extent::append(changes, &mut self.buffer).range();
         let mut changed = Vec::new();
-        let note = &mut |key: &B256, _| {
-            changed.push(*key);
-            true
-        };
+        let note = &mut |key: &B256| changed.push(*key);
         self.entries = apply_changes(self.kind, &mut self.buffer, &self.entries, range, note)?;
-        self.known.retain(|Subtree { path, .. }| {
-            let next = changed.partition_point(|key| precedes(key, path.first_key()));
-            changed.get(next).is_none_or(|key| !path.covers(key))
-        });
+        self.known.retain(|subtree| !subtree.path.covers_any(&changed));
         Ok(())
     }
 

@@ -10,20 +10,21 @@ use alloy_primitives::B256;
 use larkspur_trie::{Kind, Malformed, Path, Span, SplitKey, Unpacker, Value, head};
 
 pub(crate) use self::find::PageLeaf;
-use super::record::{Heading, RawPage};
-use crate::codec::{require, take, take_byte, take_bytes, take_number};
+use super::changes::Change;
+use super::record::RawPage;
+use crate::codec::{require, take_number};
 
 /// A leaf, among the bytes that it was read from.
-struct Leaf<'a> {
-    key: SplitKey<'a>,
-    value: Value<'a>,
-    slots: InlineSlots<'a>,
+pub(super) struct Leaf<'a> {
+    pub key: SplitKey<'a>,
+    pub value: Value<'a>,
+    pub slots: InlineSlots<'a>,
 }
 
 /// All the slots of a small storage tree, which lie beside their account.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct InlineSlots<'a> {
-    packed: Value<'a>,
+    pub(super) packed: Value<'a>,
     /// The changes to their account, in the order in which they apply.
     changes: &'a [Change<'a>],
 }
@@ -38,7 +39,7 @@ impl InlineSlots<'_> {
         }
         let order = Order::new(&Span::ALL, &B256::ZERO);
         scan_slots(
-            Runs::one(self.packed),
+            Run::of(&Path::ROOT, self.packed),
             &changes,
             order,
             #[inline(always)]
@@ -54,26 +55,6 @@ impl InlineSlots<'_> {
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
         self.packed.as_slice().is_empty() && self.changes.iter().all(|it| it.nested.is_empty())
-    }
-}
-
-/// One of the [changes](super::changes) of a delta or a revert.
-#[derive(Clone, Copy, Debug)]
-struct Change<'a> {
-    key: &'a B256,
-    /// Empty for a deletion.
-    value: &'a [u8],
-    /// The changes to an account's inline storage.
-    nested: &'a [u8],
-}
-
-impl<'a> Change<'a> {
-    #[inline(always)]
-    fn take(kind: Kind, rest: &mut &'a [u8]) -> Result<Self, Malformed> {
-        let key = take(rest, size_of::<B256>())?.try_into().map_err(|_| Malformed)?;
-        let value = take_bytes(rest)?;
-        let nested = if kind == Kind::Account { take_bytes(rest)? } else { &[] };
-        Ok(Self { key, value, nested })
     }
 }
 
@@ -96,7 +77,7 @@ fn sorted_changes<'a>(
 /// The leaves of a page, from its records and the reverts that lead back to some version.
 pub(crate) struct PageLeaves<'a> {
     path: Path,
-    runs: Runs<'a>,
+    run: Run<'a>,
     changes: Vec<Change<'a>>,
 }
 
@@ -106,18 +87,25 @@ impl<'a> PageLeaves<'a> {
         raw: &'a RawPage,
         reverts: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, Malformed> {
-        Self::with(raw, sorted_changes(kind, [raw.changes()?].into_iter().chain(reverts))?)
+        let (table, leaves) = raw.table_and_leaves()?;
+        let path = table.heading.path;
+        let changes = sorted_changes(kind, [raw.changes()?].into_iter().chain(reverts))?;
+        Ok(Self { path, run: Run::of(&path, leaves.into()), changes })
     }
 
-    fn with(raw: &'a RawPage, changes: Vec<Change<'a>>) -> Result<Self, Malformed> {
-        let mut base = raw.base();
-        let path = Heading::take(&mut base)?.path;
-        Ok(Self { path, runs: Runs::of(&path, base), changes })
+    /// The section at `path`, from the base's `run` and the `changes` there.
+    #[inline]
+    pub(super) fn of_section(
+        (kind, path): (Kind, Path),
+        run: Run<'a>,
+        changes: &'a [u8],
+    ) -> Result<Self, Malformed> {
+        Ok(Self { path, run, changes: sorted_changes(kind, [changes].into_iter())? })
     }
 
     /// Inline storage that has no changes.
     pub(crate) fn of_inline(packed: &'a [u8]) -> Self {
-        Self { path: Path::ROOT, runs: Runs::one(packed.into()), changes: Vec::new() }
+        Self { path: Path::ROOT, run: Run::of(&Path::ROOT, packed.into()), changes: Vec::new() }
     }
 
     /// Shows `visit` its slots from the key `from` on, until that refuses one by returning false.
@@ -127,7 +115,7 @@ impl<'a> PageLeaves<'a> {
         from: &B256,
         visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
     ) -> Result<Scanned, Malformed> {
-        scan_slots(self.runs, &self.changes, Order::new(&self.path.span(), from), visit)
+        scan_slots(self.run, &self.changes, Order::new(&self.path.span(), from), visit)
     }
 
     /// The same for its accounts.
@@ -137,11 +125,11 @@ impl<'a> PageLeaves<'a> {
         from: &B256,
         mut visit: impl FnMut(SplitKey<'_>, Value<'_>, &InlineSlots<'_>) -> bool,
     ) -> Result<Scanned, Malformed> {
-        let mut runs = self.runs;
+        let mut run = self.run;
         let mut changes = &self.changes[..];
         let span = self.path.span();
         let mut order = Order::new(&span, from);
-        while let Some(leaf) = next_leaf(Kind::Account, &mut runs, &mut changes)? {
+        while let Some(leaf) = next_leaf(Kind::Account, &mut run, &mut changes)? {
             require(Kind::Account.admits(leaf.value.as_slice()))?;
             if order.is_wanted(leaf.key)? {
                 if !visit(leaf.key, leaf.value, &leaf.slots) {
@@ -207,7 +195,7 @@ impl<'a> Order<'a> {
 
 #[inline(always)]
 fn scan_slots<'a>(
-    mut runs: Runs<'a>,
+    mut run: Run<'a>,
     mut changes: &'a [Change<'a>],
     mut order: Order<'a>,
     mut visit: impl FnMut(SplitKey<'_>, Value<'_>) -> bool,
@@ -215,17 +203,17 @@ fn scan_slots<'a>(
     loop {
         // Nearly all slots lie plainly before the next change, and take this small loop.
         let before = changes.first().map_or(u64::MAX, |change| head(change.key)).min(order.before);
-        while let Some((key, value)) = runs.next_slot_between(order.after, before)? {
+        while let Some((key, value)) = run.next_slot_between(order.after, before)? {
             if !visit(key, value) {
                 return Ok(order.end(false));
             }
             order.pass(key);
         }
-        if runs.is_at_end() && changes.is_empty() {
+        if run.is_at_end() && changes.is_empty() {
             return Ok(order.end(true));
         }
         let leaf;
-        (leaf, runs, changes) = next_slot(runs, changes)?;
+        (leaf, run, changes) = next_slot(run, changes)?;
         if let Some(Leaf { key, value, .. }) = leaf
             && order.is_wanted(key)?
         {
@@ -241,25 +229,25 @@ fn scan_slots<'a>(
 /// [`next_leaf`], out of the way of that loop.
 #[inline(never)]
 fn next_slot<'a>(
-    mut runs: Runs<'a>,
+    mut run: Run<'a>,
     mut changes: &'a [Change<'a>],
-) -> Result<(Option<Leaf<'a>>, Runs<'a>, &'a [Change<'a>]), Malformed> {
-    Ok((next_leaf(Kind::Slot, &mut runs, &mut changes)?, runs, changes))
+) -> Result<(Option<Leaf<'a>>, Run<'a>, &'a [Change<'a>]), Malformed> {
+    Ok((next_leaf(Kind::Slot, &mut run, &mut changes)?, run, changes))
 }
 
-/// Takes the first leaf of what `changes` make of `runs`.
+/// Takes the first leaf of what `changes` make of `run`.
 #[inline(always)]
 fn next_leaf<'a>(
     kind: Kind,
-    runs: &mut Runs<'a>,
+    run: &mut Run<'a>,
     changes: &mut &'a [Change<'a>],
 ) -> Result<Option<Leaf<'a>>, Malformed> {
     while let Some(&Change { key, .. }) = changes.first() {
-        let mut ahead = *runs;
+        let mut ahead = *run;
         let mut packed = Value::default();
         match ahead.next(kind)? {
             Some(old) if old.key.precedes(key.into()) => break,
-            Some(old) if old.key == key.into() => (*runs, packed) = (ahead, old.slots.packed),
+            Some(old) if old.key == key.into() => (*run, packed) = (ahead, old.slots.packed),
             _ => {}
         }
         let mut own;
@@ -273,37 +261,26 @@ fn next_leaf<'a>(
             return Ok(Some(Leaf { key: key.into(), value: last.value.into(), slots }));
         }
     }
-    runs.next(kind)
+    run.next(kind)
 }
 
-/// The packed leaves of a base, one small subtree after another.
+/// Packed leaves.
 #[derive(Clone, Copy)]
-struct Runs<'a> {
+pub(super) struct Run<'a> {
     /// All that follows the last leaf, so that a value can be copied with the bytes after it.
     rest: &'a [u8],
-    /// How long `rest` is at the end of this run, and at the end of the last.
-    after_run: usize,
+    /// How long `rest` is after the last leaf.
     after_all: usize,
     unpacker: Unpacker,
-    /// The depth of the page's path, and the first eight bytes of that.
-    depth: usize,
-    head: u64,
 }
 
-impl<'a> Runs<'a> {
-    fn of(path: &Path, base: &'a [u8]) -> Self {
-        let depth = path.depth();
-        let head = head(path.first_key());
-        let unpacker = Unpacker::default();
-        Self { rest: base, after_run: base.len(), after_all: 0, unpacker, depth, head }
-    }
-
+impl<'a> Run<'a> {
+    /// Leaves of the page at `page`.
     #[inline]
-    fn one(packed: Value<'a>) -> Self {
+    pub(super) fn of(page: &Path, packed: Value<'a>) -> Self {
         let rest = packed.with_rest();
         let after_all = rest.len() - packed.as_slice().len();
-        let unpacker = Unpacker::default();
-        Self { rest, after_run: after_all, after_all, unpacker, depth: 0, head: 0 }
+        Self { rest, after_all, unpacker: Unpacker::after(head(page.first_key())) }
     }
 
     #[inline(always)]
@@ -318,8 +295,8 @@ impl<'a> Runs<'a> {
         after: u64,
         before: u64,
     ) -> Result<Option<(SplitKey<'a>, Value<'a>)>, Malformed> {
-        if self.rest.len() <= self.after_run && !self.next_run()? {
-            return Ok(None);
+        if self.rest.len() <= self.after_all {
+            return require(self.is_at_end()).map(|()| None);
         }
         let mut rest = self.rest;
         // The unpacker moves on to this key even if it is not taken. It can still unpack that key again,
@@ -333,9 +310,9 @@ impl<'a> Runs<'a> {
     }
 
     #[inline(always)]
-    fn next(&mut self, kind: Kind) -> Result<Option<Leaf<'a>>, Malformed> {
-        if self.rest.len() <= self.after_run && !self.next_run()? {
-            return Ok(None);
+    pub(super) fn next(&mut self, kind: Kind) -> Result<Option<Leaf<'a>>, Malformed> {
+        if self.rest.len() <= self.after_all {
+            return require(self.is_at_end()).map(|()| None);
         }
         let (key, value) = self.unpacker.unpack_split(kind, &mut self.rest)?;
         let mut slots = InlineSlots::default();
@@ -344,29 +321,5 @@ impl<'a> Runs<'a> {
             slots.packed = Value::take(&mut self.rest, len)?;
         }
         Ok(Some(Leaf { key, value, slots }))
-    }
-
-    /// Reads a small subtree's path, node and length. A run has few leaves, so this is done without
-    /// making a `Path`, which takes as long as unpacking two of them.
-    #[inline(always)]
-    fn next_run(&mut self) -> Result<bool, Malformed> {
-        require(self.rest.len() == self.after_run)?;
-        if self.is_at_end() {
-            return Ok(false);
-        }
-        let depth = usize::from(take_byte(&mut self.rest)?);
-        let shared = self.depth / 2;
-        let own = take(&mut self.rest, depth.div_ceil(2).wrapping_sub(shared))?;
-        let mut head = self.head;
-        for (at, byte) in (shared..8).zip(own) {
-            head |= u64::from(*byte) << (56 - 8 * at);
-        }
-        self.unpacker = Unpacker::after(head);
-        if depth != self.depth {
-            take_bytes(&mut self.rest)?;
-        }
-        let len = take_number(&mut self.rest)? as usize;
-        self.after_run = self.rest.len().checked_sub(len).ok_or(Malformed)?;
-        Ok(true)
     }
 }

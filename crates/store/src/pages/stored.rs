@@ -59,6 +59,10 @@ impl Stored {
         Self::unpack(self.0[1])
     }
 
+    pub(crate) fn delta_bytes(&self) -> u64 {
+        self.delta().map_or(0, |delta| delta.bytes())
+    }
+
     /// A digest of these locations, and of the `node` of their page.
     pub(crate) fn digest_with(&self, node: &NodeRef) -> u64 {
         let mut bytes = [0; size_of::<Self>() + 32];

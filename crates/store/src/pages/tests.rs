@@ -7,6 +7,7 @@ use larkspur_trie::{Kind, Leaves, Path, Span, Tree, root};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::hashes::PageHashes;
 use super::*;
 
 fn leaves_of(page: &Page) -> Leaves {

@@ -1,5 +1,5 @@
 //! Producing trie nodes. None is stored: each is encoded from the hashes of the index, from those
-//! of a page's small subtrees, or from the leaves of one small subtree.
+//! of a page's sections, or from the leaves of one section.
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{

@@ -53,7 +53,7 @@ pub(super) struct Published {
 /// The room that the parts of a store take on disk, in bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sizes {
-    /// Pages as they were last written whole: packed leaves, and the hashes of small subtrees.
+    /// Pages as they were last written whole: packed leaves, and their tables.
     pub pages: u64,
     /// The changes to those pages since.
     pub deltas: u64,

@@ -1,10 +1,11 @@
 //! The way down one tree at one version, which is kept since the next read is usually close by.
 
+use alloy_primitives::B256;
 use larkspur_trie::{Path, Span, Tree};
 
 use crate::files::Stretch;
 use crate::index::{Cell, Children, Version, nibble_above};
-use crate::pages::{IndexedPage, Page, RawPage};
+use crate::pages::{IndexedPage, OpenPage, Page, RawPage};
 use crate::shared::Shared;
 use crate::{Error, Result};
 
@@ -117,20 +118,39 @@ impl<'a> Trail<'a> {
         reach: Option<&Reach>,
         raw: &mut RawPage,
     ) -> Result<(Path, Cell)> {
+        self.read_with(path, |trail, page| {
+            if let Some(reach) = reach
+                && !raw.has_ahead(page.stored.base())
+                && let Some(bases) = trail.adjoining_bases(&page.path, reach)
+            {
+                raw.read_ahead(&trail.shared.log, bases);
+            }
+            raw.read_another(&trail.shared.log, page)
+        })
+    }
+
+    /// The page that `key` would be in, if there is one, with the section for that key.
+    pub(super) fn open(&mut self, key: &B256) -> Result<Option<Box<OpenPage>>> {
+        let mut open = None;
+        self.read_with(&Path::new(key, 64), |trail, page| {
+            open = Some(OpenPage::read_alone(&trail.shared.log, page, &[Span::only(*key)])?);
+            Ok(())
+        })?;
+        Ok(open)
+    }
+
+    /// The cell at or above `path`, and where that is. If it is a page, `read` is given its newest records.
+    fn read_with(
+        &mut self,
+        path: &Path,
+        mut read: impl FnMut(&Self, &IndexedPage) -> Result<()>,
+    ) -> Result<(Path, Cell)> {
         loop {
             let (at, cell) = self.descend(path);
             let Cell::Page { node, stored } = cell else { return Ok((at, cell)) };
             let level = &self.levels[at.depth()];
-            let nibble = nibble_above(&at, at.depth());
-            let node = level.node_before_reverts(nibble).unwrap_or(node);
-            let newest = IndexedPage { tree: self.tree, path: at, node, stored };
-            if let Some(reach) = reach
-                && !raw.has_ahead(stored.base())
-                && let Some(bases) = self.adjoining_bases(&at, reach)
-            {
-                raw.read_ahead(&self.shared.log, bases);
-            }
-            match raw.read_another(&self.shared.log, &newest) {
+            let node = level.node_before_reverts(nibble_above(&at, at.depth())).unwrap_or(node);
+            match read(self, &IndexedPage { tree: self.tree, path: at, node, stored }) {
                 Err(Error::Damaged(_)) if self.has_moved(&at, cell) => {}
                 read => return read.map(|()| (at, cell)),
             }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use alloy_primitives::{B256, U256};
-use larkspur_trie::{Account, Malformed, Path, Tree};
+use larkspur_trie::{Account, Malformed, Tree};
 
 use super::cursor::Cursor;
 use super::trail::{Orphans, Trail};
 use crate::Result;
-use crate::index::{Cell, Version};
-use crate::pages::{PageLeaf, RawPage};
+use crate::index::Version;
+use crate::pages::PageLeaf;
 use crate::shared::Shared;
 
 /// One version of the state. It never changes, and stays readable for as long as it is kept, even
@@ -77,11 +77,7 @@ fn find(
     key: &B256,
     look: impl FnOnce(PageLeaf<'_>) -> Result<Option<Vec<u8>>, Malformed>,
 ) -> Result<Option<Vec<u8>>> {
-    let mut raw = RawPage::default();
-    let (path, cell) = trail.read(&Path::new(key, 64), None, &mut raw)?;
-    if cell == Cell::Empty {
-        return Ok(None);
-    }
-    let reverts = trail.reverts(&path);
-    Ok(look(PageLeaf::new(trail.tree().kind(), key, &raw, reverts.iter().map(Vec::as_slice))?)?)
+    let Some(page) = trail.open(key)? else { return Ok(None) };
+    let reverts = trail.reverts(&page.indexed.path);
+    Ok(look(PageLeaf::new(key, &page, reverts.iter().map(Vec::as_slice))?)?)
 }

@@ -113,13 +113,7 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
     let mut page = raw.decode()?;
     let small = page.forget_hashes();
     let sections = Vec::from_iter(small.iter().map(|subtree| Section::under(&page, subtree.path)));
-    let sizes = sections.iter().map(|section| section.at.len());
-    // A lone subtree must be the page itself.
-    if (small.len() > 1 || small[0].path == path)
-        && sizes.clone().all(|size| size > 0)
-        && sizes.sum::<usize>() == page.entries().len()
-        && hash_leaves(&sections).into_iter().eq(small.iter().map(|it| it.node))
-    {
+    if hash_leaves(&sections).into_iter().eq(small.iter().map(|it| it.node)) {
         // Those hashes are right, and spare hashing the leaves a second time.
         page.learn(small);
         if page_hashes(&[Section::whole(&page)])[0].node == node {

@@ -40,7 +40,10 @@ impl Logged {
             return Ok(None);
         }
         Ok(Some(match kind {
-            RecordKind::Page | RecordKind::Delta => {
+            RecordKind::Page
+            | RecordKind::Delta
+            | RecordKind::ReleasedPage
+            | RecordKind::ReleasedDelta => {
                 let holes = Holes::take(&mut body)?;
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
                 let stored = Stored::of_record(location, base);
@@ -63,6 +66,8 @@ impl Logged {
             | RecordKind::Deletions
             | RecordKind::HeldPage
             | RecordKind::HeldDelta
+            | RecordKind::ReleasedHeldPage
+            | RecordKind::ReleasedHeldDelta
             | RecordKind::Padding => return Ok(None),
             RecordKind::PageLocations
             | RecordKind::CodeLocations

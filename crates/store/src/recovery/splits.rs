@@ -98,8 +98,13 @@ fn pages_over_holes(
             return Err(interrupted());
         }
         shared.log.for_each_record(file, |location, kind, mut body| {
-            if matches!(kind, RecordKind::Page | RecordKind::Delta)
-                && let Ok(Heading { tree, path, node, base }) = Heading::take(&mut body)
+            if matches!(
+                kind,
+                RecordKind::Page
+                    | RecordKind::Delta
+                    | RecordKind::ReleasedPage
+                    | RecordKind::ReleasedDelta
+            ) && let Ok(Heading { tree, path, node, base }) = Heading::take(&mut body)
                 && trees.contains(&tree)
                 && index.page_above(tree, &path).is_none()
             {

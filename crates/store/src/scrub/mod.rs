@@ -247,6 +247,10 @@ impl Shared {
     }
 
     fn restore_from_cache(&self, live: &Live) -> Result<()> {
+        // A copy that only the process has would hide the damage until the next start.
+        if let (_, Some(delta)) = live.records() {
+            self.log.deltas().release(delta);
+        }
         self.read_unless_gone(live)?;
         for record in live.locations() {
             let LogPosition { file: number, offset } = record.start;

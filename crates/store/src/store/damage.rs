@@ -39,6 +39,7 @@ impl Store {
 
     /// Rehashes every page, and fails with [`Error::Damaged`] if one is wrong. Returns false if `go_on` has ended that.
     pub fn check_hashes(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        self.log().deltas().clear();
         recovery::check_pages(self.writer.shared(), &go_on)
     }
 
@@ -62,6 +63,7 @@ impl Store {
         self.writer.expire();
         self.reader.checkpoint()?;
         let log = &self.writer.shared().log;
+        log.deltas().clear();
         let mut suspects = log.take_suspects();
         let bad = mend::find_bad(self.writer.shared(), &suspects)?;
         suspects.extend(log.take_suspects());

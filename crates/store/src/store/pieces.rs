@@ -109,6 +109,7 @@ impl Store {
         is_large: bool,
         goal: Goal<'_>,
     ) -> Result<Written> {
+        self.writer.make_way_for(set.edits.len());
         let is_proven = set.roots == StorageRoots::Named;
         let mut piece = Piece::whole(set);
         let mut debts = Vec::new();

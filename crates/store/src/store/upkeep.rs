@@ -15,6 +15,7 @@ impl Store {
         self.drop_roots_without_room(0);
         let mut more = false;
         if !self.writer.options().read_only {
+            self.maintenance.allow_deltas(&self.writer, self.reader.latest().is_some());
             more = self.maintenance.step(&mut self.writer)?;
             more |= self.repack(0)?;
         }

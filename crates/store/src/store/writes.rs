@@ -122,9 +122,11 @@ impl Store {
         let batch = portions.take(self.gaps(), Some(self.writer.debts()));
         let (changes, meta) = if portions.is_done() {
             let set = batch.write_set(StorageRoots::ComputedUnlessOwed).with_layout(self.layout);
+            self.writer.make_way_for(set.edits.len());
             plan_piece(&self.writer, &set)?
         } else if self.head().is_some() {
             drop((portions, batch));
+            self.writer.make_way_for(usize::MAX);
             plan_portions(&self.writer, blocks, self.layout)?
         } else {
             return Err(Error::TooLarge);

@@ -1,13 +1,12 @@
 //! A page that is being changed, and the records that it ends up as.
 //!
-//! A few changes give a page a new delta, and only the small subtrees that they fall into are
-//! decoded, unless those are no longer the same. Once the delta has grown, the page gets a
-//! new base, or is split among the children of its path if it is too large.
+//! A few changes give a page a new delta, and only the leaves that they reach are decoded. Once the delta has
+//! grown, the page is decoded whole and gets a new base, or is split among the children of its path if it is too large.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{Path, Span, Tree};
 use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
@@ -17,12 +16,12 @@ use super::set::Layout;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, LargePatch, Page, PageHashes, Patch, RawPage, Section, Stored,
-    Weight, encode_changes, kept_subtrees, page_hashes, put_base,
+    DeltaHasher, Edit, Entry, Heading, NextDelta, OpenPage, Page, RawPage, ReadBuffers, Section,
+    Stored, Weight, encode_changes, kept_subtrees, page_hashes, put_base,
 };
 use crate::{Options, Result};
 
-/// About what one change adds to a delta: a key, a value and a small subtree's hash.
+/// About what one change adds to a delta: a key, a value and a section's hash.
 const CHANGE_BYTES: u64 = 128;
 
 /// A delta may have a third of the size of a small page. That leaves room for its heading and for
@@ -31,28 +30,25 @@ const DELTA_DIVISOR: u64 = 3;
 
 /// A page that loses more than a sixteenth of its base gets a new one. Under a delta the deleted leaves
 /// would stay on disk, where no compaction counts them as garbage.
-const LOST_DIVISOR: usize = 16;
+const LOST_DIVISOR: u64 = 16;
 
 /// What was in a draft's cell.
 #[derive(Debug)]
 enum Origin {
     Nothing,
-    /// A page that is decoded in part, and gets a new delta.
-    Patched(IndexedPage, Patch),
-    /// A page that is decoded whole, and gets a new delta.
-    Reshaped(IndexedPage, Base),
-    /// A page with coarse subtrees that is decoded in part, and gets a new delta.
-    Large(IndexedPage, LargePatch),
-    /// A page that gets a new base.
+    /// A page that is to get a new delta. The draft has only the leaves that its edits reach.
+    Delta(NextDelta),
+    /// A page that is to get a new base.
     Page,
-    /// The same, even if its leaves do not change. It is not split.
-    Rewritten,
-    /// A page that is to get a new base, with the same leaves.
-    Moved,
     /// Something that is replaced outright: a branch, and all pages under it.
     Replaced,
-    /// The same, by a single page.
-    Joined,
+}
+
+/// Room for reading one page after another.
+#[derive(Default)]
+pub(super) struct Scratch {
+    spans: Vec<Span>,
+    records: ReadBuffers,
 }
 
 /// A page that is being changed.
@@ -63,11 +59,13 @@ pub(crate) struct Draft {
     origin: Origin,
     /// Its entries before it was edited.
     before: Vec<Entry>,
+    /// Whether it becomes one base, even if its leaves do not change, and however many they are.
+    is_forced: bool,
 }
 
 impl Draft {
     fn new(tree: Tree, page: Page, origin: Origin) -> Self {
-        Self { tree, page, origin, before: Vec::new() }
+        Self { tree, page, origin, before: Vec::new(), is_forced: false }
     }
 
     /// For an empty cell.
@@ -75,99 +73,48 @@ impl Draft {
         Self::new(tree, page, Origin::Nothing)
     }
 
-    /// The page at `target`, edited. It is read into `raw`, which is kept for the next one.
-    pub(super) fn edited(
+    /// For the page at `target`, of which it has only the leaves that the target reaches if its delta has room.
+    pub(super) fn of_page(
         planner: &Planner<'_>,
         target: &Target<'_>,
         indexed: &IndexedPage,
-        raw: &mut RawPage,
+        Scratch { spans, records }: &mut Scratch,
     ) -> Result<Self> {
-        raw.read_another(planner.log, indexed)?;
-        let (page, origin) = if planner.rewrites.contains(&(target.tree, target.path)) {
-            (std::mem::take(raw).decode()?, Origin::Rewritten)
-        } else if !takes_delta(planner, indexed, target.new_bytes()) {
-            (std::mem::take(raw).decode()?, Origin::Page)
-        } else if indexed.stored.base().bytes() >= planner.options.least_coarse_base_bytes()
-            && raw.is_coarse()?
+        if planner.rewrites.contains(&(target.tree, target.path))
+            || !takes_delta(planner, indexed, target.new_bytes())
         {
-            let (page, patch) = LargePatch::decode(raw, target.reaches())?;
-            (page, Origin::Large(*indexed, patch))
-        } else if raw.is_reshaped()? {
-            let (page, base) = std::mem::take(raw).decode_with_base()?;
-            (page, Origin::Reshaped(*indexed, base))
-        } else {
-            let (page, patch) = Patch::decode(raw, target.reaches())?;
-            (page, Origin::Patched(*indexed, patch))
-        };
-        Ok(Self::new(target.tree, page, origin).edit(target.edits))
+            return Self::for_base(planner, indexed);
+        }
+        spans.clear();
+        target.reach(spans);
+        let open = OpenPage::read(planner.log, indexed, spans, records)?;
+        let (page, delta) = NextDelta::decode(open, spans)?;
+        Ok(Self::new(indexed.tree, page, Origin::Delta(delta)))
     }
 
-    /// Decides, once its accounts' inline storage has been edited too, whether it does get a delta.
-    /// A page that was decoded in part is read again if it needs more than a patch. `changes` is room to work in.
-    pub(super) fn choose_record(
-        &mut self,
-        planner: &Planner<'_>,
-        changes: &mut Vec<u8>,
-    ) -> Result<()> {
-        let (Origin::Patched(indexed, _)
-        | Origin::Reshaped(indexed, _)
-        | Origin::Large(indexed, _)) = self.origin
-        else {
-            return Ok(());
-        };
-        changes.clear();
-        let entries = (&self.before[..], self.page.entries());
-        encode_changes(self.page.kind(), self.page.buffer(), entries, changes)?;
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let is_small = takes_delta(planner, &indexed, changes.len());
-        let most_lost_bytes = match planner.layout {
-            Layout::Usual => indexed.stored.base().bytes() as usize / LOST_DIVISOR,
-            Layout::Sparing => usize::MAX,
-        };
-        if let Origin::Large(_, patch) = &self.origin {
-            let keeps_base = is_small
-                && !patch.is_emptied(&self.page)
-                && patch.lost_bytes(&self.page) <= most_lost_bytes;
-            let moved = patch.moved(&self.page);
-            if keeps_base && moved.is_empty() {
-                return Ok(());
-            }
-            let raw = RawPage::read(planner.log, &indexed)?;
-            let (mut page, origin) = if keeps_base {
-                let (page, patch) = patch.decode_with(&raw, &moved)?;
-                (page, Origin::Large(indexed, patch))
-            } else {
-                (raw.decode()?, Origin::Page)
-            };
-            let before = page.entries().to_vec();
-            page.apply(changes)?;
-            *self = Self { tree: self.tree, page, origin, before };
-        }
-        if let Origin::Patched(_, patch) = &self.origin {
-            if is_small && patch.fits(&self.page) && patch.lost_bytes(&self.page) <= most_lost_bytes
-            {
-                return Ok(());
-            }
-            let (mut page, base) = RawPage::read(planner.log, &indexed)?.decode_with_base()?;
-            let before = page.entries().to_vec();
-            page.apply(changes)?;
-            *self = Self { tree: self.tree, page, origin: Origin::Reshaped(indexed, base), before };
-        }
-        if let Origin::Reshaped(_, base) = &self.origin
-            && (!is_small
-                || self.page.entries().is_empty()
-                || base.lost_bytes(&self.page) > most_lost_bytes)
-        {
-            self.origin = Origin::Page;
-        }
-        Ok(())
+    /// For a page that is to get a new base.
+    fn for_base(planner: &Planner<'_>, indexed: &IndexedPage) -> Result<Self> {
+        let page = RawPage::read(planner.log, indexed)?.decode()?;
+        let is_forced = planner.rewrites.contains(&(indexed.tree, indexed.path));
+        Ok(Self { is_forced, ..Self::new(indexed.tree, page, Origin::Page) })
     }
 
     /// For a page that is written again as it is, without its delta.
     pub(crate) fn moved(tree: Tree, raw: RawPage) -> Result<Self> {
-        Ok(Self::new(tree, raw.decode()?, Origin::Moved))
+        let page = raw.decode()?;
+        let before = page.entries().to_vec();
+        Ok(Self { tree, page, origin: Origin::Page, before, is_forced: true })
+    }
+
+    /// The same edits of the whole page, for one whose delta has turned out not to take them.
+    fn with_all_leaves(&self, planner: &Planner<'_>, indexed: &IndexedPage) -> Result<Self> {
+        let mut changes = Vec::new();
+        let entries = (&self.before[..], self.page.entries());
+        encode_changes(self.page.kind(), self.page.buffer(), entries, &mut changes)?;
+        let mut whole = Self::for_base(planner, indexed)?;
+        whole.before = whole.page.entries().to_vec();
+        whole.page.apply(&changes)?;
+        Ok(whole)
     }
 
     /// For all that is under `cell`, which is at `place`, with the leaves of the pages that are
@@ -194,7 +141,7 @@ impl Draft {
 
     /// For one that is [merged](Self::merged), and is not to be split again.
     pub(super) fn uncut(self) -> Self {
-        Self { origin: Origin::Joined, ..self }
+        Self { is_forced: true, ..self }
     }
 
     /// Applies all its edits.
@@ -282,18 +229,6 @@ fn cut<'a>(section: Section<'a>, options: &Options, sections: &mut Vec<Section<'
     }
 }
 
-/// Hashes the drafts that have changed, and adds their records to `out`.
-pub(crate) fn write_drafts(
-    drafts: &mut [Draft],
-    options: &Options,
-    out: &mut Changes,
-) -> Result<()> {
-    write_patched(drafts, out)?;
-    write_reshaped(drafts, out)?;
-    write_large(drafts, out)?;
-    write_bases(drafts, options, out)
-}
-
 /// Adds to `out` the revert from `page` to its entries `before`. Returns where that is, unless
 /// nothing has changed.
 fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option<Range<usize>>> {
@@ -302,100 +237,69 @@ fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option
     Ok(Some(start..out.reverts.len()).filter(|revert| !revert.is_empty()))
 }
 
-fn write_patched(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
-    let mut patches = Vec::with_capacity(drafts.len());
-    let mut places = Vec::with_capacity(drafts.len());
-    let mut delta_bytes = 0;
-    for Draft { tree, page, origin, before } in drafts {
-        if let Origin::Patched(indexed, patch) = origin
-            && let Some(revert) = put_revert(page, before, out)?
+/// Adds to `out` the deltas of the drafts that have changed and take one. The others are left for [`write_drafts`].
+pub(super) fn write_deltas(
+    drafts: &mut [Draft],
+    planner: &Planner<'_>,
+    out: &mut Changes,
+) -> Result<()> {
+    if !drafts.iter().any(|draft| matches!(draft.origin, Origin::Delta(_))) {
+        return Ok(());
+    }
+    let mut hasher = DeltaHasher::new(drafts.len());
+    let mut scratch = Vec::new();
+    let mut deltas = Vec::with_capacity(drafts.len());
+    let mut reverts = Vec::with_capacity(drafts.len());
+    for draft in drafts {
+        let Origin::Delta(delta) = &mut draft.origin else { continue };
+        let Some(revert) = put_revert(&draft.page, &draft.before, out)? else { continue };
+        let indexed = *delta.indexed();
+        let added_bytes =
+            delta.edit((&draft.page, &draft.before), &out.reverts[revert.clone()], &mut scratch)?;
+        let has_lost_much = planner.layout == Layout::Usual
+            && delta.lost_bytes() > indexed.stored.base().bytes() / LOST_DIVISOR;
+        if has_lost_much
+            || !takes_delta(planner, &indexed, added_bytes)
+            || !hasher.add(delta, planner.log)?
         {
-            patches.push((patch, &*page));
-            delta_bytes +=
-                indexed.stored.delta().map_or(CHANGE_BYTES, |it| it.bytes()) + CHANGE_BYTES;
-            places.push((*tree, indexed.stored.base(), revert));
+            out.reverts.truncate(revert.start);
+            *draft = draft.with_all_leaves(planner, &indexed)?;
+        } else if let Origin::Delta(delta) = &mut draft.origin {
+            deltas.push(delta);
+            reverts.push(revert);
         }
     }
-    let nodes = Patch::rehash(&mut patches);
-    out.records.reserve(delta_bytes as usize);
-    let mut changes = Vec::new();
-    for (((patch, page), (tree, base, revert)), node) in patches.into_iter().zip(places).zip(nodes)
-    {
-        let path = page.path();
-        let base = Some(base);
-        let record = patch.put_delta(
-            &Heading { tree, path, node, base },
-            page,
-            &mut out.records,
-            &mut changes,
-        )?;
-        let content = Content::Page { node, base, record };
+    let nodes = hasher.finish(&mut deltas);
+    out.records.reserve(deltas.iter().map(|delta| delta.record_bytes()).sum());
+    for ((delta, revert), node) in deltas.into_iter().zip(reverts).zip(nodes) {
+        let IndexedPage { tree, path, stored, .. } = *delta.indexed();
+        let record = delta.put(node, &mut out.records);
+        let content = Content::Page { node, base: Some(stored.base()), record };
         out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
     }
     Ok(())
 }
 
-fn write_reshaped(drafts: &[Draft], out: &mut Changes) -> Result<()> {
-    let mut sections = Vec::new();
-    let mut places = Vec::new();
-    for Draft { page, origin, before, .. } in drafts {
-        if let Origin::Reshaped(indexed, base) = origin
-            && let Some(revert) = put_revert(page, before, out)?
-        {
-            sections.push(Section::whole(page));
-            places.push((indexed, base, revert));
-        }
-    }
-    for ((section, hashes), (indexed, base, revert)) in
-        sections.iter().zip(page_hashes(&sections)).zip(places)
-    {
-        let PageHashes { node, subtrees } = hashes;
-        let IndexedPage { tree, path, stored, .. } = *indexed;
-        let heading = Heading { tree, path, node, base: Some(stored.base()) };
-        let record = base.put_delta(&heading, section.page, &subtrees, &mut out.records)?;
-        let content = Content::Page { node, base: heading.base, record };
-        out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
-    }
-    Ok(())
-}
-
-fn write_large(drafts: &[Draft], out: &mut Changes) -> Result<()> {
-    for Draft { page, origin, before, .. } in drafts {
-        if let Origin::Large(indexed, patch) = origin
-            && let Some(revert) = put_revert(page, before, out)?
-        {
-            let PageHashes { node, subtrees } = patch.rehash(page)?;
-            let IndexedPage { tree, path, stored, .. } = *indexed;
-            let heading = Heading { tree, path, node, base: Some(stored.base()) };
-            let record = patch.put_delta(&heading, page, &subtrees, &mut out.records)?;
-            let content = Content::Page { node, base: heading.base, record };
-            out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
-        }
-    }
-    Ok(())
-}
-
-fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
+/// Hashes the drafts that have changed and get new bases, and adds those to `out`.
+pub(crate) fn write_drafts(
+    drafts: &mut [Draft],
+    options: &Options,
+    out: &mut Changes,
+) -> Result<()> {
     let mut sections = Vec::new();
     let mut owners = Vec::new();
-    for Draft { tree, page, origin, before } in drafts {
+    for Draft { tree, page, origin, before, is_forced } in &*drafts {
         let start = out.reverts.len();
         let first = sections.len();
-        if matches!(origin, Origin::Rewritten) {
-            put_revert(page, before, out)?;
-        }
         match origin {
-            Origin::Patched(..) | Origin::Reshaped(..) | Origin::Large(..) => continue,
-            Origin::Page if put_revert(page, before, out)?.is_none() => continue,
-            Origin::Rewritten | Origin::Moved | Origin::Joined => {
-                sections.push(Section::whole(page))
-            }
+            Origin::Delta(_) => continue,
+            Origin::Page if put_revert(page, before, out)?.is_none() && !is_forced => continue,
             _ if page.entries().is_empty() => {}
+            _ if *is_forced => sections.push(Section::whole(page)),
             _ => cut(Section::whole(page), options, &mut sections),
         }
         let in_place = sections.get(first).is_some_and(|section| section.path == page.path());
-        let reverts =
-            in_place && matches!(origin, Origin::Page | Origin::Rewritten | Origin::Moved);
+        let reverts = in_place && matches!(origin, Origin::Page);
         if !reverts {
             out.reverts.truncate(start);
         }

@@ -96,24 +96,20 @@ impl<'a> Target<'a> {
         self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::loose_bytes).sum()
     }
 
-    /// Tells whether it edits a key under a path, or the storage of an account there. The paths that
-    /// are asked about must ascend.
-    #[inline]
-    pub(super) fn reaches(&self) -> impl FnMut(&Path) -> bool {
-        let mut edits = self.edits;
-        let mut storage = self.storage;
-        move |path| {
-            let first = path.first_key();
-            while edits.first().is_some_and(|edit| precedes(&edit.span.last, first)) {
-                edits = &edits[1..];
+    /// Adds to `spans` those that it edits, and the accounts whose storage it edits, ascending and apart.
+    pub(super) fn reach(&self, spans: &mut Vec<Span>) {
+        let mut owners = self.storage.chunk_by(|a, b| a.tree == b.tree).map(|it| *owner(&it[0]));
+        let mut next = owners.next();
+        for Edit { span, .. } in self.edits {
+            while let Some(owner) = next.filter(|owner| !precedes(&span.last, owner)) {
+                if precedes(&owner, &span.first) {
+                    spans.push(Span::only(owner));
+                }
+                next = owners.next();
             }
-            while storage.first().is_some_and(|edit| precedes(owner(edit), first)) {
-                storage = &storage[1..];
-            }
-            let starts_by_its_end = |key| path.covers(key) || precedes(key, first);
-            edits.first().is_some_and(|edit| starts_by_its_end(&edit.span.first))
-                || storage.first().is_some_and(|edit| path.covers(owner(edit)))
+            spans.push(*span);
         }
+        spans.extend(next.into_iter().chain(owners).map(Span::only));
     }
 
     /// Whether none of the leaves under `path` is needed, because one edit replaces them all. Old

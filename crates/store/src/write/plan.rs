@@ -22,7 +22,7 @@ use crate::meta::Meta;
 use crate::{Debt, DebtChange, Error, Result};
 
 /// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
-const EDIT_BYTES: usize = 256;
+pub(super) const EDIT_BYTES: usize = 256;
 
 /// About what a changed page takes in the lists of a finished plan, with the branches above it.
 const PAGE_LISTS_BYTES: usize = 768;

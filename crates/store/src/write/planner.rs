@@ -8,7 +8,7 @@ use alloy_primitives::map::B256Set;
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 
 use super::changes::Changes;
-use super::draft::{Draft, write_drafts};
+use super::draft::{Draft, Scratch, write_deltas, write_drafts};
 use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::owed::needs_only_debts;
@@ -22,10 +22,10 @@ use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
-/// A page that gets a delta is decoded only in part, so this many times as much of those fits in a chunk.
+/// A page that gets a delta is read only in part, so this many times as much of those fits in a chunk.
 const DECODED_DIVISOR: usize = 3;
 
-/// A chunk has at most this many pages of a block. However small a page is, its draft takes about 8 KiB.
+/// A chunk has at most this many pages of a block. However small a page is, its draft takes up to 8 KiB.
 const MAX_CHANGED_PAGES: usize = 48;
 
 /// The store as it is before a write, which a plan only reads.
@@ -100,10 +100,8 @@ impl<'a> Planner<'a> {
     /// Asks the device for the pages of `targets` at once. This is done a chunk at a time, just before
     /// they are read: a page cache that is short of room would drop what was fetched much earlier.
     pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
-        if targets.len() > 1 {
-            let read = targets.iter().filter(|target| !needs_only_debts(self, target));
-            RawPage::prefetch(self.log, read.filter_map(Target::stored));
-        }
+        let read = targets.iter().filter(|target| !needs_only_debts(self, target));
+        RawPage::prefetch(self.log, read.filter_map(Target::stored));
     }
 
     /// Reads the pages of `targets`, and applies their edits.
@@ -111,7 +109,7 @@ impl<'a> Planner<'a> {
         // Other threads go on to their next chunks after one has failed.
         self.check_size()?;
         let mut drafts = Vec::with_capacity(targets.len());
-        let mut raw = RawPage::default();
+        let mut scratch = Scratch::default();
         for target @ &Target { tree, path, cell, edits, .. } in targets {
             let mut draft = match cell {
                 Cell::Empty if target.inline.is_empty() => {
@@ -120,7 +118,7 @@ impl<'a> Planner<'a> {
                 Cell::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
                 Cell::Page { node, stored } => {
                     let page = IndexedPage { tree, path, node, stored };
-                    Draft::edited(self, target, &page, &mut raw)?
+                    Draft::of_page(self, target, &page, &mut scratch)?.edit(edits)
                 }
                 Cell::Branch { .. } if self.rewrites.contains(&(tree, path)) => {
                     self.merged(target, out)?.uncut()
@@ -152,10 +150,7 @@ impl<'a> Planner<'a> {
     /// Adds the records of `drafts` to `out`.
     pub(super) fn write_drafts(&self, drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
         let before = out.bytes();
-        let mut changes = Vec::new();
-        for draft in &mut *drafts {
-            draft.choose_record(self, &mut changes)?;
-        }
+        write_deltas(drafts, self, out)?;
         write_drafts(drafts, self.options, out)?;
         self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);
         self.check_size()

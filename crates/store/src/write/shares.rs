@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use super::changes::Changes;
 use super::locate::Target;
+use super::plan::EDIT_BYTES;
 use super::planner::{Planner, chunks};
 use crate::Result;
 use crate::cores::{BLOCK_PAGES_A_CORE, map_on_cores};
@@ -47,6 +48,10 @@ pub(super) fn in_shares<'a>(
         planner.prefetch(&targets);
         let mut changes = Changes::default();
         changes.pages.reserve(edit_count(share));
+        let deltas = targets.iter().filter_map(|target| target.stored()?.delta());
+        changes.records.reserve(
+            deltas.map(|it| it.bytes() as usize).sum::<usize>() + edit_count(share) * EDIT_BYTES,
+        );
         let mut chunks = chunks(&targets, planner).into_iter();
         let done = chunks.try_for_each(|(chunk, _)| work(chunk, &mut changes));
         (at, done.map(|()| changes))

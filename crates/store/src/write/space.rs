@@ -25,6 +25,8 @@ pub(crate) struct FileUse {
     pub bytes: u64,
     /// The size of its records that some version of the index names.
     pub live_bytes: u64,
+    /// The size of the deltas of its pages, wherever those lie.
+    pub delta_bytes: u64,
     /// Whether a clone has it too, when that was last looked at.
     pub is_shared: bool,
     /// Whether a pinned base needs it. All of it then stays, and none counts as garbage.
@@ -66,15 +68,21 @@ impl Space {
             }
             _ => lost = Some(record.start),
         };
+        let mut delta_bytes = BTreeMap::<u32, u64>::new();
         for (tree, root) in index.trees(Tree::Accounts) {
             pages_under(index, (tree, Path::ROOT), root, |page| {
                 page.stored.records().for_each(&mut add);
+                *delta_bytes.entry(page.stored.base().start.file).or_default() +=
+                    page.stored.delta_bytes();
                 pages += 1;
             });
         }
         index.codes().values().copied().for_each(add);
         if let Some(lost) = lost {
             return Err(Error::Damaged(format!("the record at {lost} is missing")));
+        }
+        for (number, bytes) in delta_bytes {
+            space.files.entry(number).or_default().delta_bytes = bytes;
         }
         space.entries = pages + index.codes().len() as u64;
         space.small_codes = index.codes().values().filter(|it| is_small_code(**it)).count() as u64;
@@ -104,6 +112,11 @@ impl Space {
 
     pub(crate) fn live_bytes(&self) -> u64 {
         self.live_bytes
+    }
+
+    /// The part of that which is deltas.
+    pub(crate) fn delta_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.delta_bytes).sum()
     }
 
     /// The size of all files.
@@ -159,12 +172,17 @@ impl Space {
         for record in page.records() {
             self.add(record);
         }
+        self.file_of(page.base()).delta_bytes += page.delta_bytes();
         self.entries += 1;
     }
 
-    pub(super) fn release_page(&mut self, page: Stored) {
+    pub(super) fn release_page(&mut self, log: &Log, page: Stored) {
         for record in page.records() {
             self.release(record);
+        }
+        if let Some(delta) = page.delta() {
+            self.file_of(page.base()).delta_bytes -= delta.bytes();
+            log.deltas().release(delta);
         }
         self.entries -= 1;
     }

@@ -219,6 +219,11 @@ impl Writer {
         self.undo_log.allow(if bytes > 0 { log_bytes.saturating_add(bytes) } else { 0 }, log_bytes);
     }
 
+    /// Has the held deltas make way for a write of so many `edits`, and for the compaction after it.
+    pub(crate) fn make_way_for(&self, edits: usize) {
+        self.shared.log.deltas().lend(self.options.plan_bytes(edits));
+    }
+
     /// Lets the block log take `bytes` beyond its part of the slack, and keep what may bring lost records back.
     pub(crate) fn allow_old_blocks(&self, mut bytes: u64) -> Result<()> {
         if self.meta.position.has_lost_records() {
@@ -238,7 +243,9 @@ impl Writer {
 
     fn expire_index(&mut self) {
         let mut index = self.shared.index.write();
-        index.expire(*self.versions[0], |page| self.space.release_page(page.stored));
+        index.expire(*self.versions[0], |page| {
+            self.space.release_page(&self.shared.log, page.stored)
+        });
     }
 
     /// While this is set, every write adds to it the code that its accounts name or named.
@@ -404,7 +411,7 @@ impl Writer {
                 let old = index.set(*tree, path, new, undo);
                 // What is replaced outright is held, and is released when its versions expire.
                 if let (Cell::Page { stored, .. }, Undo::Revert(_)) = (old, undo) {
-                    self.space.release_page(stored);
+                    self.space.release_page(&self.shared.log, stored);
                 }
                 if let Cell::Page { stored, .. } = new {
                     self.space.add_page(stored);
@@ -419,7 +426,7 @@ impl Writer {
         for copy in &changes.held_copies {
             let stored = copy.stored(start);
             index.write().move_held(&copy.page, stored);
-            self.space.release_page(copy.page.stored);
+            self.space.release_page(&self.shared.log, copy.page.stored);
             self.space.add_page(stored);
         }
         let added =

@@ -85,7 +85,7 @@ fn hashed_world(seed: u64, accounts: usize, large_slots: usize) -> World {
 
 /// What an empty store says after `replies`, and the records of its pages.
 fn written(replies: &[Proven], page_bytes: usize, is_packed: bool) -> (Summary, Vec<Vec<u8>>) {
-    const PAGE: u8 = 1;
+    const PAGE: u8 = larkspur_simfs::Record::PAGE;
     let disk = SimFs::default();
     let mut store = disk.open_store(Options { page_bytes, ..options() }).unwrap();
     let written = if is_packed { store.write_all(replies) } else { store.write_toward(0, replies) };

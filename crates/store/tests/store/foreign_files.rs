@@ -115,7 +115,7 @@ fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
 /// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
 #[test]
 fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_moved() {
-    const DELTA: u8 = 2;
+    const DELTA: u8 = larkspur_simfs::Record::DELTA;
     let disk = SimFs::default();
     let open = || disk.open_store(layout::options()).unwrap();
     commit(

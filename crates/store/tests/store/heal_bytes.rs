@@ -157,11 +157,7 @@ impl Case {
     }
 }
 
-/// One tree, whose heal takes all of the limit without the parity.
-const ONE_TREE: Case =
-    Case { slots: 125_000, value_bytes: 32, churns: false, by_diffs: true, passes: 1 };
-
-/// A tree whose pages are about to split, with a hash for every four slots. Compacted, it takes 1.29 times its flat size.
+/// A tree of short values whose pages are about to split, so that they have the most slots.
 const SHORT_VALUES: Case =
     Case { slots: 235_000, value_bytes: 2, churns: false, by_diffs: true, passes: 1 };
 
@@ -173,7 +169,7 @@ fn a_heal_of_a_quarter_of_the_slots_fits_under_the_size_limit_beside_the_last_ro
             cases.push(Case { slots, value_bytes: 32, churns, by_diffs, passes });
         }
     }
-    cases.retain(|case| *case != ONE_TREE);
+    cases.push(SHORT_VALUES);
     cases.push(Case { slots: 55, value_bytes: 2, churns: true, by_diffs: false, passes: 2 });
     cases.into_par_iter().for_each(|case| {
         let (bytes, limit_bytes) = case.heal();
@@ -196,21 +192,4 @@ fn a_follower_whose_deltas_have_filled_the_disk_gives_up_its_root_and_finishes_t
         case.pass(&source, &mut store, |_| {});
         assert!(!store.has_base());
     });
-}
-
-#[test]
-#[should_panic(expected = "it has passed its limit")]
-fn known_issue_such_a_heal_fits_beside_full_pages_of_short_values() {
-    let (bytes, limit_bytes) = SHORT_VALUES.heal();
-    assert!(bytes <= limit_bytes * 7 / 5, "it takes {bytes} of {limit_bytes}");
-    assert!(bytes <= limit_bytes, "it has passed its limit");
-}
-
-/// It passes the limit by its parity, which is 3% in files of this size and 1.7% in real ones.
-#[test]
-#[should_panic(expected = "it has passed its limit")]
-fn known_issue_a_heal_of_a_quarter_of_one_large_tree_fits_under_the_size_limit_with_its_parity() {
-    let (bytes, limit_bytes) = ONE_TREE.heal();
-    assert!(bytes <= limit_bytes + limit_bytes / 50, "it takes {bytes} of {limit_bytes}");
-    assert!(bytes <= limit_bytes, "it has passed its limit");
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::AccountState;
-use larkspur_simfs::{SectorHarm, SimFs};
+use larkspur_simfs::{Holds, Record, SectorHarm, SimFs, StoreFile};
 use larkspur_store::Options;
 use larkspur_trie::{Account, Leaves, Tree};
 use rayon::prelude::*;
@@ -139,20 +139,23 @@ fn a_page_that_is_older_than_the_saved_blocks_comes_back_from_before_its_split()
     validator.assert_has_confirmed_root(&store);
 }
 
-/// One whose tree of `slots` has been split by its last slot, in a block that is not saved.
+/// One whose tree has been split by its last slot, in a block that is not saved, and the slots of the other fifteen pages.
+/// The page of that last slot has its only copy.
 fn after_a_split() -> (Validator, Leaves) {
     let giant = Tree::Storage(B256::repeat_byte(7));
     let mut world = World::sized(0, 5, 0);
     world.large_block(600, 0, 0);
     let mut validator = Validator::new(world, Options { page_bytes: 32 << 10, ..options() });
-    let slots = validator.world.state.leaves(giant);
     loop {
+        let before = validator.world.state.leaves(giant);
         validator.confirm_unsaved(|world| world.large_block(1, 0, 0));
-        let sizes = validator.store.reader().sizes().unwrap();
-        let is_full = validator.world.state.leaves(giant).bytes() > validator.options.page_bytes;
-        // Only the accounts have a delta then.
-        if is_full && sizes.deltas < 400 {
-            return (validator, slots);
+        let last = validator.disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+        let is_split_off = |record: &Record| matches!(record.holds(), Holds::Leaves(tree, path) if tree == giant && path.depth() > 0);
+        if StoreFile::read(&validator.disk, &last).records.iter().any(is_split_off) {
+            let after = validator.world.state.leaves(giant);
+            let new = after.keys().iter().find(|key| !before.keys().contains(key)).unwrap();
+            let others = before.iter().filter(|(key, _)| key[0] >> 4 != new[0] >> 4);
+            return (validator, others.map(|(key, value)| (*key, value)).collect());
         }
     }
 }
@@ -196,10 +199,12 @@ fn so_does_one_that_goes_bad_by_itself() {
 
 #[test]
 fn so_does_one_that_has_a_delta_by_now() {
-    let (mut validator, _) = after_a_split();
-    let slots = validator.world.state.leaves(Tree::Storage(B256::repeat_byte(7)));
-    validator.confirm_unsaved(|world| world.large_block(0, 2, 0));
-    let [lost, changed] = [0, 1].map(|at| slots.keys()[slots.len() / 2 + at]);
+    let (mut validator, slots) = after_a_split();
+    let block = |world: &mut World| world.large_block(0, 2, 0);
+    let changed = block(&mut validator.world.clone()).accounts[0].slots.keys()[0];
+    validator.confirm_unsaved(block);
+    let lost = slots.keys()[1];
+    assert_ne!(lost, changed);
     assert_eq!(lost[0] >> 4, changed[0] >> 4);
     assert_outlasts_the_page_of(&lost, &validator);
 }

@@ -69,8 +69,13 @@ impl Conduct {
 
     pub(crate) fn on_success(&mut self) {
         self.failures = 0;
-        self.backoff_until = Duration::ZERO;
         self.rest = Duration::ZERO;
+        self.end_backoff();
+    }
+
+    /// Lets it be asked again at once. Its failures still count against it.
+    pub(crate) fn end_backoff(&mut self) {
+        self.backoff_until = Duration::ZERO;
     }
 
     /// Notes that a request sent at `sent` was answered `Busy`. That is no failure, but the peer rests, for

@@ -14,6 +14,7 @@ use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
 use super::pace::Pace;
 use crate::crowd::Stock;
+use crate::ewma::Ewma;
 use crate::task::Capacity;
 
 /// A snap/1 peer is not useless for refusing fresh roots up to this many after the last that it served.
@@ -58,6 +59,8 @@ pub(crate) struct Peer {
     delivered_at: Option<Duration>,
     /// When it last sent ranges or code.
     piece_at: Option<Duration>,
+    /// The seconds that it takes for a whole piece, as a far fellow.
+    piece_seconds: Ewma,
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
@@ -103,6 +106,7 @@ impl Peer {
             delivered_bytes: 0,
             delivered_at: None,
             piece_at: None,
+            piece_seconds: Ewma::default(),
             chunks_time: None,
             handshake_time: Duration::MAX,
             allowance,
@@ -354,7 +358,12 @@ impl Peer {
         self.least_reply_time().is_some()
     }
 
-    /// The least time that it has taken for that.
+    /// Whether it has lately sent ranges or code, and has not failed or been late since.
+    pub(crate) fn is_serving_well(&self, now: Duration) -> bool {
+        self.conduct.is_good() && self.has_lately_sent_a_piece(now)
+    }
+
+    /// The least time that it has taken for an answer that verified.
     pub(super) fn least_reply_time(&self) -> Option<Duration> {
         self.pace.round_trip().into_iter().chain(self.chunks_time).min()
     }

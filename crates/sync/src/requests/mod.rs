@@ -9,6 +9,7 @@ mod dispatch;
 mod downlink;
 mod proof_cache;
 mod scheduler;
+mod slow_fellows;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -18,12 +18,25 @@ const NODE_OVERHEAD_BYTES: usize = 128;
 
 /// Encoded nodes, by their hashes.
 #[derive(Debug, Default)]
-pub(super) struct ProofCache(Generations<B256, Bytes, GENERATION_BYTES>);
+pub(super) struct ProofCache {
+    nodes: Generations<B256, Bytes, GENERATION_BYTES>,
+    /// The number of the newest pivot that a range has been proven at.
+    pivot: u64,
+}
 
 impl ProofCache {
+    /// Notes a range at the pivot with this `number`. The upper nodes differ under each pivot, so only those of the
+    /// last two are kept.
+    pub(super) fn on_range_at(&mut self, number: u64) {
+        if number > self.pivot {
+            self.pivot = number;
+            self.nodes.age();
+        }
+    }
+
     pub(super) fn insert(&mut self, hash: B256, node: Bytes) {
         let bytes = node.len() + NODE_OVERHEAD_BYTES;
-        self.0.insert(hash, node, bytes);
+        self.nodes.insert(hash, node, bytes);
     }
 
     /// The nodes that the proof for `assignment` starts with, as far as they are here, each with
@@ -45,7 +58,7 @@ impl ProofCache {
         let mut nodes = Vec::new();
         let mut next = Some((Path::ROOT, root));
         while let Some((path, hash)) = next.take()
-            && let Some(node) = self.0.get(&hash)
+            && let Some(node) = self.nodes.get(&hash)
         {
             nodes.push((hash, node.clone()));
             if let Ok(Node::Inner(children)) = Node::decode(kind, path, node) {
@@ -72,7 +85,17 @@ mod tests {
                 cache.insert(B256::ZERO, node.clone());
             }
             assert_eq!(cache.path(Kind::Slot, B256::ZERO, &B256::ZERO).len(), 1);
-            assert!(cache.0.entry_count() * node.len() < 2 * GENERATION_BYTES);
+            assert!(cache.nodes.entry_count() * node.len() < 2 * GENERATION_BYTES);
+        }
+    }
+
+    #[test]
+    fn it_keeps_the_nodes_of_only_two_pivots() {
+        let mut cache = ProofCache::default();
+        for number in 1..100_u64 {
+            cache.on_range_at(number);
+            cache.insert(U256::from(number).into(), Bytes::from([0; 532]));
+            assert_eq!(cache.nodes.entry_count() as u64, number.min(2));
         }
     }
 }

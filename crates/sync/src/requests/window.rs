@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::downlink::Downlink;
+use super::slow_fellows::SlowFellows;
 use crate::clock::TICK;
 use crate::crowd::Source;
 use crate::peers::{Peer, Peers};
@@ -18,11 +19,16 @@ const ROUND_TRIPS: u32 = 2;
 /// A longer round trip is time in a queue, which a larger window would only add to.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+/// A server's answers take longer than this if they queue. It is well under what a window allows for, or a window
+/// that is cut for that reason would grow again.
+const QUEUED_REPLY_TIME: Duration = Duration::from_millis(200);
+
 /// A window is shared out in this many requests, of at least this size.
 const REQUESTS: usize = 12;
 const MIN_REQUEST_BYTES: usize = 24 << 10;
 
 /// The nearest fellows' window is this much larger. One that went by the rate alone would keep a slow joiner slow.
+/// Far ones earn it by what they deliver in a second, since at first it would flood a thin uplink.
 const FELLOWS_EXTRA_BYTES: usize = 192 << 10;
 
 /// So is the servers', by this much, unless they are the limit or the way to them is shared with near fellows. What they send is new to
@@ -31,10 +37,6 @@ const SERVERS_EXTRA_BYTES: usize = 64 << 10;
 
 /// At this many times its size the servers' window no longer holds anything back.
 const MAX_WIDENING: usize = 4;
-
-/// Far fellows are left alone while the servers deliver this many times what all of them could. Their uplinks are then
-/// slow, and their own requests would wait behind our pieces.
-const NEGLIGIBLE_DIVISOR: f64 = 4.0;
 
 /// A window goes by the best rate of about this long. One that went by the present rate would shrink whenever
 /// replies took a little longer than it allows for, and so lower the rate again.
@@ -48,9 +50,19 @@ pub(super) struct Rates {
     /// The empty windows, and when they were worked out.
     windows: Option<Windows>,
     reviewed_at: Duration,
+    slow_fellows: SlowFellows,
 }
 
 impl Rates {
+    /// Notes a far fellow's answer of so many `bytes` to a request for ranges or code.
+    pub(super) fn on_far_answer(&mut self, fellow: &Peer, bytes: usize, now: Duration) {
+        self.slow_fellows.on_answer(fellow.slow_piece_time(), bytes, self.total(now), now);
+    }
+
+    fn total(&self, now: Duration) -> f64 {
+        self.present.iter().map(|it| it.rate(now)).sum()
+    }
+
     pub(super) fn on_reply(&mut self, source: Source, bytes: usize, now: Duration) {
         self.present[source as usize].on_reply(bytes, now);
     }
@@ -68,30 +80,37 @@ impl Rates {
         for (peak, present) in self.peaks.iter_mut().zip(&self.present) {
             *peak = present.rate(now).max(*peak * fading);
         }
+        let spares_servers = self.are_servers_the_limit(peers, now);
         let limit_bytes = Source::ALL.map(|source| {
-            let time = QUEUE_TIME + peers.round_trip(source).min(MAX_ROUND_TRIP) * ROUND_TRIPS;
-            (self.peaks[source as usize] * time.as_secs_f64()) as usize
+            let round_trip = peers.round_trip(source).min(MAX_ROUND_TRIP);
+            // The crowd learns of a piece only once it has come. So all that waits at a scarce server may be asked for twice.
+            let (rate, round_trips) = match source {
+                Source::Server if spares_servers => (self.present[source as usize].rate(now), 1),
+                _ => (self.peaks[source as usize], ROUND_TRIPS),
+            };
+            (rate * (QUEUE_TIME + round_trip * round_trips).as_secs_f64()) as usize
         });
-        let far_rate = peers.measured_rate(Source::Far);
-        let servers_rate = self.present[Source::Server as usize].rate(now);
         let crowd = peers.crowd(now);
         let mut windows = Windows {
             limit_bytes,
             asked_bytes: Default::default(),
-            spares_far_fellows: far_rate < servers_rate / NEGLIGIBLE_DIVISOR,
+            spares_slow_fellows: self.slow_fellows.are_resting(self.total(now), now),
             usual_rate: peers.usual_fellows_rate(now),
             now,
-            spares_servers: self.are_servers_the_limit(peers, now),
+            spares_servers,
             has_near_fellows: !crowd.near.is_empty(),
         };
-        let good = peers.all().filter(|peer| peer.conduct().is_good());
-        let servers = good.filter(|peer| !peer.is_fellow() && peer.has_delivered()).count();
-        windows.share_servers(servers, crowd.traders);
+        if !spares_servers {
+            let good = peers.all().filter(|peer| peer.conduct().is_good());
+            let servers = good.filter(|peer| !peer.is_fellow() && peer.has_delivered()).count();
+            windows.share_servers(servers, crowd.traders);
+        }
         if windows.has_near_fellows {
             windows.widen(Source::Near, FELLOWS_EXTRA_BYTES);
         } else {
-            windows.widen(Source::Far, FELLOWS_EXTRA_BYTES);
-            if !windows.spares_servers {
+            let earned_bytes = self.peaks[Source::Far as usize] as usize;
+            windows.widen(Source::Far, FELLOWS_EXTRA_BYTES.min(earned_bytes));
+            if !spares_servers {
                 windows.widen(Source::Server, SERVERS_EXTRA_BYTES);
             }
         }
@@ -102,7 +121,7 @@ impl Rates {
     /// so no claim of theirs can slow the join.
     fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
         let [_, far, near] = &self.present;
-        peers.reply_time(Source::Server) > QUEUE_TIME
+        peers.reply_time(Source::Server) > QUEUED_REPLY_TIME
             && !peers.are_fellows_busy()
             && far.rate(now) + near.rate(now) > peers.measured_rate(Source::Server)
     }
@@ -113,8 +132,8 @@ impl Rates {
 pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
-    /// Whether far fellows are asked only until they have been measured.
-    spares_far_fellows: bool,
+    /// Whether the [`SlowFellows`] rest.
+    spares_slow_fellows: bool,
     has_near_fellows: bool,
     /// Whether the servers are the limit, and so are asked only for what no fellow has or is fetching.
     pub spares_servers: bool,
@@ -126,9 +145,8 @@ pub(super) struct Windows {
 impl Windows {
     pub(super) fn has_room(&self, peer: &Peer) -> bool {
         let source = peer.source();
-        let is_spared = self.spares_far_fellows
-            && source == Source::Far
-            && peer.pace().measured_rate().is_some();
+        let is_spared =
+            self.spares_slow_fellows && source == Source::Far && !peer.sends_pieces_quickly();
         !is_spared
             && !peer.needs_rest(self.usual_rate, self.now)
             && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]

@@ -22,8 +22,8 @@ const SAMPLE: usize = 96;
 /// What a choice is among.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
-    /// The debts of the accounts that we brought from afar, if no fellow has begun them. All joiners learn of a
-    /// debt at about the same time, and would all ask the servers for it.
+    /// The trees of the accounts that we brought from afar, if no fellow has begun them. All joiners learn of a
+    /// tree at about the same time, and would all ask the servers for it.
     OwnDebts,
     /// What no fellow has or is fetching.
     NewToCrowd,
@@ -84,9 +84,14 @@ impl Picker<'_> {
         sample_from(work, pivot, B256::from(self.rng.random::<[u8; 32]>()), count)
     }
 
-    /// Where joiners should not choose the same, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
+    /// Whether joiners should not choose the same.
+    pub(super) fn must_differ(&self) -> bool {
+        matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked)
+    }
+
+    /// In that case, shuffles `accounts` so that each one's chance to come first goes by its `bytes`.
     pub(super) fn order(&mut self, accounts: &mut [B256], bytes: impl Fn(&B256) -> f64) {
-        if matches!(self.need, Need::NewToCrowd | Need::NewToSite | Need::Lacked) {
+        if self.must_differ() {
             let mut time = |bytes: f64| -libm::log(self.rng.random()) / bytes.max(1.0);
             accounts.sort_by_cached_key(|account| time(bytes(account)).to_bits());
         }

@@ -344,7 +344,8 @@ impl SnapSync {
         let mut are_debts_first = true;
         if need != Need::Any {
             let own = &mut Picker { need: Need::OwnDebts, rng: picker.rng, ..*picker };
-            if let Some(assignment) = self.debts.pick(own, pivot) {
+            // Many accounts name the same code, so no code is ours.
+            if let Some(assignment) = self.debts.pick_storage(own, pivot, pivot) {
                 return Some(assignment);
             }
             let debt_bytes = self.debts.free_bytes();

@@ -50,7 +50,7 @@ fn alone_at(last: usize, by: By) -> (Joiner, Chain, Vec<usize>) {
 }
 
 fn is_delta(record: &Record) -> bool {
-    record.payload[0] == 2
+    record.payload[0] == larkspur_simfs::Record::DELTA
 }
 
 fn zero_the_log_from(disk: &SimFs, start: usize) {

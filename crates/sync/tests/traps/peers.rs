@@ -7,7 +7,7 @@ use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
-use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
+use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES, TURN};
 
 /// Long enough for every timeout to pass many times, and any back-off to reach its longest.
 const LONG: Duration = Duration::from_secs(240);
@@ -55,6 +55,30 @@ fn the_only_peer_is_not_punished_for_good_however_long_it_refused_or_lied() {
         assert!(joiner.has_judged(reputation));
         assert_recovers(&mut joiner, &chain);
     }
+}
+
+#[test]
+fn a_peer_that_cuts_every_range_short_is_asked_again_at_once_unless_another_does_better() {
+    let more = (1000..9000).map(|number| (hashed(number), Contents::default()));
+    let chain = Chain::with(|state| state.extend(more));
+    let join = |peers| {
+        let mut joiner = Joiner::with(&chain, peers, |config| config.max_request_bytes = 16_000);
+        joiner.finish_with(&chain, |exchange| {
+            if exchange.peer == 0 {
+                let mut request = exchange.request.clone();
+                request.limit(2_000);
+                exchange.response = chain.answer(&request, exchange.encoding);
+            }
+            true
+        });
+        assert!(!joiner.has_judged(Reputation::Liar));
+        let short_answers = joiner.answered.iter().filter(|it| it.peer == 0).count();
+        (short_answers as f64, joiner.now.div_duration_f64(TURN))
+    };
+    let (short_answers, turns) = join(1);
+    assert!(short_answers > turns / 2.0, "{short_answers} answers in {turns} turns");
+    let (beside_another, _) = join(2);
+    assert!(beside_another < short_answers / 10.0, "{beside_another} of {short_answers} answers");
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::path::precedes;
 use crate::{EMPTY_ROOT, Kind, Leaves, Malformed, NodeRef, Path};
 
 /// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
-/// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
+/// changes. The verifier lists the hash of each, and the store keeps most of those.
 pub const SMALL_SUBTREE: usize = 32;
 
 /// The root of the tree of these leaves. Fails unless their keys ascend and their values are [well formed](Kind::admits).
@@ -209,6 +209,11 @@ impl Hashed {
     #[inline]
     pub fn top(&self, tree: usize) -> Option<NodeRef> {
         Some(self.builder.top(self.trees[tree]? as usize))
+    }
+
+    /// The top node of each tree that is not empty.
+    pub fn tops(&self) -> &[NodeRef] {
+        self.builder.batch.refs()
     }
 
     /// The root of a tree.

@@ -26,6 +26,8 @@ pub(crate) struct Disk {
     unsynced: Vec<Renaming>,
     files: BTreeMap<u64, Contents>,
     next_file: u64,
+    /// See [`SimFs::cold`](crate::SimFs::cold).
+    pub is_cold: bool,
 }
 
 impl Disk {

@@ -105,6 +105,14 @@ impl SimFs {
         Self::with_disk(self.0.lock().disk.clone())
     }
 
+    /// An empty one that, like its copies, says of every byte that it is not cached. A store on it acts as one
+    /// that is much larger than the memory.
+    pub fn cold() -> Self {
+        let mut disk = Disk::default();
+        disk.is_cold = true;
+        Self::with_disk(disk)
+    }
+
     fn with_disk(disk: Disk) -> Self {
         Self(Arc::new(Mutex::new(State { disk, ..State::default() })))
     }
@@ -531,6 +539,10 @@ impl File for SimFile {
         self.fs.call(Call::Sync, |state| {
             state.disk.contents(self.file).rewrite(offset as usize, bytes)
         })
+    }
+
+    fn is_cached(&self, _offset: u64) -> bool {
+        !self.fs.0.lock().disk.is_cold
     }
 
     fn drop_cache(&self) -> io::Result<()> {

@@ -112,11 +112,18 @@ fn frame(salt: u64, path: &Path, offset: usize, payload: &[u8]) -> Vec<u8> {
 }
 
 impl Record {
+    /// The kind of a page. Formats 10 to 12 had 1.
+    pub const PAGE: u8 = 48;
+    /// The kind of a delta. Formats 10 to 12 had 2.
+    pub const DELTA: u8 = 49;
+
     /// Where in its payload the holes are that a page or a delta names, in four bytes each. Its heading follows.
     pub fn holes(&self) -> Range<usize> {
         match self.payload[..] {
-            [1 | 2, 1, len @ ..128, ..] => 3..3 + usize::from(len),
-            [1 | 2, 1, low, high, ..] => 4..4 + usize::from(low - 128) + 128 * usize::from(high),
+            [1 | 2 | Self::PAGE | Self::DELTA, 1, len @ ..128, ..] => 3..3 + usize::from(len),
+            [1 | 2 | Self::PAGE | Self::DELTA, 1, low, high, ..] => {
+                4..4 + usize::from(low - 128) + 128 * usize::from(high)
+            }
             _ => 1..1,
         }
     }
@@ -124,7 +131,7 @@ impl Record {
     /// What it is about.
     pub fn holds(&self) -> Holds {
         match &self.payload[..] {
-            [1..=3, ..] => {
+            [1..=3 | Self::PAGE | Self::DELTA, ..] => {
                 let heading = &self.payload[self.holes().end..];
                 let (owner, path) = heading[1..].split_at(heading[0].into());
                 let tree = B256::try_from(owner).map_or(Tree::Accounts, Tree::Storage);

@@ -1,29 +1,33 @@
-//! Finding one leaf of a page. Only the small subtree that it would be in is unpacked, and only its own
-//! changes are kept: at an old root, those of the whole page are many times its size.
+//! Finding one leaf of a page. Only the section that it would be in is read, and only its own changes are kept:
+//! at an old root, those of the whole page are many times its size.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, SplitKey, precedes};
+use larkspur_trie::{Kind, Malformed, Path, precedes};
 
-use super::{Change, Leaf, PageLeaves, RawPage, Runs, next_leaf};
+use super::{Change, Leaf, Run, next_leaf};
 use crate::codec::require;
+use crate::pages::OpenPage;
 
 /// One leaf of a page, if it has that.
 pub(crate) struct PageLeaf<'a> {
     kind: Kind,
     key: &'a B256,
-    /// Its other leaves lack their changes.
-    page: PageLeaves<'a>,
+    run: Run<'a>,
+    changes: Vec<Change<'a>>,
 }
 
 impl<'a> PageLeaf<'a> {
+    /// The leaf at `key`, for which `page` has been opened.
     pub(crate) fn new(
-        kind: Kind,
         key: &'a B256,
-        raw: &'a RawPage,
+        page: &'a OpenPage,
         reverts: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Self, Malformed> {
-        let changes = changes_of(kind, key, [raw.changes()?].into_iter().chain(reverts))?;
-        Ok(Self { kind, key, page: PageLeaves::with(raw, changes)? })
+        let kind = page.indexed.tree.kind();
+        let changes = changes_of(kind, key, [&page.changes[..]].into_iter().chain(reverts))?;
+        let row = page.rows.iter().find(|row| row.path.covers(key));
+        let run = row.map_or(Run::of(&Path::ROOT, Default::default()), |row| page.run(row));
+        Ok(Self { kind, key, run, changes })
     }
 
     pub(crate) fn value(&self) -> Result<Option<Vec<u8>>, Malformed> {
@@ -34,12 +38,12 @@ impl<'a> PageLeaf<'a> {
     pub(crate) fn inline_slot(&self, key: &B256) -> Result<Option<Vec<u8>>, Malformed> {
         let Some(Leaf { slots, .. }) = self.leaf()? else { return Ok(None) };
         let changes = changes_of(Kind::Slot, key, slots.changes.iter().map(|it| it.nested))?;
-        let slot = find(Kind::Slot, Runs::one(slots.packed), &changes, key)?;
+        let slot = find(Kind::Slot, Run::of(&Path::ROOT, slots.packed), &changes, key)?;
         Ok(slot.map(|leaf| leaf.value.as_slice().to_vec()))
     }
 
     fn leaf(&self) -> Result<Option<Leaf<'_>>, Malformed> {
-        find(self.kind, self.page.runs, &self.page.changes, self.key)
+        find(self.kind, self.run, &self.changes, self.key)
     }
 }
 
@@ -66,34 +70,17 @@ fn changes_of<'a>(
 
 fn find<'a>(
     kind: Kind,
-    mut runs: Runs<'a>,
+    mut run: Run<'a>,
     mut changes: &'a [Change<'a>],
     key: &B256,
 ) -> Result<Option<Leaf<'a>>, Malformed> {
-    runs.skip_before(kind, key)?;
-    while let Some(leaf) = next_leaf(kind, &mut runs, &mut changes)? {
+    while let Some(leaf) = next_leaf(kind, &mut run, &mut changes)? {
         if !leaf.key.precedes(key.into()) {
             require(kind.admits(leaf.value.as_slice()))?;
             return Ok((leaf.key == key.into()).then_some(leaf));
         }
     }
     Ok(None)
-}
-
-impl Runs<'_> {
-    /// Goes on to the last run whose first key is not after `key`.
-    fn skip_before(&mut self, kind: Kind, key: &B256) -> Result<(), Malformed> {
-        let mut ahead = *self;
-        loop {
-            let left_in_run = ahead.rest.len().checked_sub(ahead.after_run).ok_or(Malformed)?;
-            ahead.rest = &ahead.rest[left_in_run..];
-            let at_start = ahead;
-            match ahead.next(kind)? {
-                Some(first) if !SplitKey::from(key).precedes(first.key) => *self = at_start,
-                _ => return Ok(()),
-            }
-        }
-    }
 }
 
 #[cfg(test)]

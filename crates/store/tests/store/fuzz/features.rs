@@ -80,6 +80,8 @@ pub(super) struct Features {
     pub workload: Workload,
     pub steps: usize,
     pub readers: usize,
+    /// Whether nothing seems to be cached. Only [`Features::draw_cold`] has it.
+    pub is_cold: bool,
 
     // At each step.
     pub heal: Chance,
@@ -153,6 +155,7 @@ impl Features {
             backup: Chance::draw(rng, RARE),
             keep_view: Chance::draw(rng, ANY),
             restart: Chance(pick(rng, &[0.0, 0.02, 0.05, 0.2])),
+            is_cold: false,
             rot: None,
             trial: None,
             unchecked: None,
@@ -217,6 +220,19 @@ impl Features {
             steps: 60,
             ..Self::draw(seed)
         }
+    }
+
+    /// Any of those, for a store that holds deltas in memory, folds them, and gathers its pages.
+    pub(super) fn draw_cold(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(9);
+        let draws =
+            [Self::draw, Self::draw_with_rot, Self::draw_with_trials, Self::draw_with_little_slack];
+        let mut features = pick(rng, &draws)(seed);
+        // Compaction has the first part.
+        features.options.delta_bytes = 9 * features.options.file_bytes as usize
+            + pick(rng, &[50_000, 200_000, 1 << 20, 1 << 30]);
+        Self { is_cold: true, ..features }
     }
 
     /// Any of those, for a store that is at its size limit. Its blocks are sparing, its branches are joined

@@ -48,9 +48,9 @@ pub(super) fn live(seed: u64, features: Features) {
     let mut life = Life {
         chain: Chain::new(seed, &features),
         steps_left: features.steps,
+        disk: if features.is_cold { SimFs::cold() } else { SimFs::default() },
         features,
         rng,
-        disk: SimFs::default(),
         confirmed: None,
         declared: None,
         held: None,

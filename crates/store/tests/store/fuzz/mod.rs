@@ -78,6 +78,11 @@ fn whenever_it_is_restored_by_a_plain_copy_every_held_root_reads_as_the_model_do
     run_seeds(Features::draw_with_restores);
 }
 
+#[test]
+fn whatever_memory_a_cold_store_has_for_deltas_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_cold);
+}
+
 fn run_seeds(draw: fn(u64) -> Features) {
     let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
     let next = || left.lock().next().filter(|_| failed.lock().is_none());

@@ -7,6 +7,7 @@ use larkspur_wire::Have;
 
 use super::Peer;
 use crate::crowd::{Piece, Source, Stock};
+use crate::peers::BUSY_REPLY_TIME;
 
 /// A fellow that has had nothing new and has sent nothing for this long may as well be replaced.
 const IDLE_TIME: Duration = Duration::from_secs(5);
@@ -71,6 +72,22 @@ impl Peer {
 
     pub(crate) fn on_piece(&mut self, now: Duration) {
         self.piece_at = Some(now);
+    }
+
+    /// Notes that its answer to a request for `expected_bytes` had `bytes`, and how long it took.
+    pub(crate) fn time_piece(&mut self, elapsed: Duration, bytes: usize, expected_bytes: usize) {
+        // A fellow whose uplink is full cuts its pieces short, so that they arrive sooner.
+        let cut = (expected_bytes.min(MIN_PIECE_BYTES) / bytes.max(MIN_PIECE_BYTES / 3)).max(1);
+        self.piece_seconds.add(elapsed.as_secs_f64() * cut as f64, 1.0);
+    }
+
+    /// How long it takes for a piece, if that is long enough to show a full link.
+    pub(crate) fn slow_piece_time(&self) -> Option<Duration> {
+        self.piece_seconds.get().map(Duration::from_secs_f64).filter(|it| *it > BUSY_REPLY_TIME)
+    }
+
+    pub(crate) fn sends_pieces_quickly(&self) -> bool {
+        self.piece_seconds.get().is_some() && self.slow_piece_time().is_none()
     }
 
     pub(crate) fn has_lately_sent_a_piece(&self, now: Duration) -> bool {

@@ -40,7 +40,14 @@ impl DebtQueue {
         picker: &mut Picker<'_>,
         pivot: Pivot,
     ) -> Option<Assignment> {
-        self.codes.pick(picker, pivot).or_else(|| self.pick_storage(picker, pivot, pivot))
+        // Where joiners should not choose the same, a byte of code has the same chance as any other.
+        let is_storage_first = picker.must_differ()
+            && picker.rng.random::<f64>() * self.free_bytes() > self.codes.free_bytes();
+        if is_storage_first {
+            self.pick_storage(picker, pivot, pivot).or_else(|| self.codes.pick(picker, pivot))
+        } else {
+            self.codes.pick(picker, pivot).or_else(|| self.pick_storage(picker, pivot, pivot))
+        }
     }
 
     /// Storage that was last `confirmed` at one pivot, as it is at `pivot`.

@@ -59,7 +59,7 @@ pub(super) fn last_bytes(
     let mut places = Vec::new();
     for file in disk.files().iter().filter(|file| file.extension() == Some("log".as_ref())) {
         for record in StoreFile::sound_records(disk, file) {
-            if is_lost(record.holds(), record.payload[0] == 2) {
+            if is_lost(record.holds(), record.payload[0] == larkspur_simfs::Record::DELTA) {
                 places.push((file.clone(), record.at.end - 1));
             }
         }

@@ -47,7 +47,9 @@ fn squeeze(state: &State) -> [B256; LANES] {
 pub(super) fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
     let mut messages = messages.enumerate().fuse();
     let mut state = [_mm512_setzero_si512(); 25];
-    let mut lanes: [(usize, &[u8]); LANES] = Default::default();
+    // An idle lane must point at real memory: a masked load from an unmapped address is very slow.
+    static IDLE: [u8; RATE] = [1; RATE];
+    let mut lanes: [(usize, &[u8]); LANES] = [(0, &IDLE[..0]); LANES];
     // A bit for each lane whose message has blocks left.
     let mut unfinished = 0u8;
     loop {

@@ -233,6 +233,9 @@ impl Running {
         }
         if let Some(head) = &report.head {
             self.sender.queue.handle_head(head.number);
+            if self.process.network_mut().has_synced() {
+                self.sender.queue.handle_synced();
+            }
         }
         let before = std::mem::replace(&mut self.heal_passes, report.progress.heal_passes);
         env.figures.nodes[self.place].heal_passes += self.heal_passes.saturating_sub(before);

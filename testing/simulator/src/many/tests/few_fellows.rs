@@ -72,3 +72,18 @@ fn two_joiners_without_blocks_lose_little_to_each_others_thin_uplinks() {
     let joiners = vec![fellow(DOWNLINK / 10, RollForward::Never); 2];
     assert_they_cost_little_on(&chain(1, 128, 10), &joiners, &quick_servers(6));
 }
+
+#[test]
+fn a_dozen_joiners_that_can_hardly_upload_take_their_state_from_idle_servers() {
+    let access = Access { uplink: Some(32_000), downlink: Some(500_000) };
+    let near = Duration::from_millis(30);
+    let joiners = vec![Machine { access, round_trip: near, ..joiner(0, Duration::ZERO) }; 12];
+    let servers = vec![Machine { round_trip: near, ..peer(400_000) }; 4];
+    let plan = Plan::new(1, state(200_000), chain(12, 128, 10), [joiners, servers].concat());
+    let figures = run(plan, |world| run_until_synced(world, 0..12, seconds(120)));
+    let copy_time = Duration::from_secs_f64(figures.flat_bytes as f64 / 500_000.0);
+    for joiner in &figures.nodes[..12] {
+        let time = joiner.synced_at.unwrap();
+        assert!(time < copy_time.mul_f64(1.5), "{time:?}, and a copy takes {copy_time:?}");
+    }
+}

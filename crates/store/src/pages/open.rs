@@ -1,0 +1,209 @@
+//! Reading of a page only its table, its delta and the sections that are wanted.
+//!
+//! Each part is checked by itself. A page whose parts fail in any way is read whole, so parity can mend it,
+//! and only that read reports damage.
+
+use std::ops::Range;
+
+use larkspur_trie::{Malformed, Span, Value, precedes};
+
+use super::holes::Holes;
+use super::record::{RawPage, read_delta_body};
+use super::scan::Run;
+use super::stored::IndexedPage;
+use super::table::{Delta, Row, Table, Tag, checksum};
+use crate::Result;
+use crate::files::{Log, RecordKind};
+
+/// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
+const WHOLE_BYTES: u64 = 6 << 10;
+
+/// This much of a larger one is read first. It holds a table of sixteen sections, with the heading and some holes.
+const FRONT_BYTES: usize = 768;
+
+/// Room for reading one page after another, which so stays in the processor's cache.
+#[derive(Default)]
+pub(crate) struct ReadBuffers {
+    front: Vec<u8>,
+    delta: Vec<u8>,
+    whole: RawPage,
+}
+
+/// A page of which some sections have been read.
+#[derive(Debug)]
+pub(crate) struct OpenPage {
+    pub indexed: IndexedPage,
+    /// All its sections, ascending.
+    pub(super) rows: Vec<Row>,
+    /// These are of its delta.
+    pub(super) changes: Vec<u8>,
+    pub(super) base_tag: Tag,
+    pub(super) grown_bytes: i32,
+    pub(super) is_hashed: bool,
+    /// Some of its base's leaves, and how many bytes of leaves come before those.
+    leaves: Vec<u8>,
+    skipped_bytes: usize,
+}
+
+impl OpenPage {
+    /// Reads a page that has not been [prefetched](RawPage::prefetch), with the sections that the ascending `spans` reach.
+    pub(crate) fn read_alone(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
+        if page.stored.base().bytes() > WHOLE_BYTES {
+            log.prefetch([page.stored.base()].into_iter());
+        }
+        Self::read(log, page, spans, &mut ReadBuffers::default())
+    }
+
+    /// The same for one that has been.
+    pub(crate) fn read(
+        log: &Log,
+        indexed: &IndexedPage,
+        spans: &[Span],
+        buffers: &mut ReadBuffers,
+    ) -> Result<Box<Self>> {
+        if indexed.stored.base().bytes() > WHOLE_BYTES
+            && let Some((mut page, table_end)) =
+                Self::read_table(log, indexed, FRONT_BYTES, buffers)?
+        {
+            if page.read_sections(log, table_end, spans).is_none() {
+                page.read_whole(log)?;
+            }
+            return Ok(page);
+        }
+        let raw = &mut buffers.whole;
+        raw.read_another(log, indexed)?;
+        let (table, leaves) = raw.table_and_leaves()?;
+        let delta = raw.parsed_delta()?;
+        let mut page = Self::new(indexed, table.rows(leaves.len(), &delta)?, &delta);
+        // The next delta has to hash every section that an unhashed one changes.
+        let rows = if page.is_hashed { page.rows_around(spans) } else { 0..page.rows.len() };
+        page.keep_sections(rows, leaves)?;
+        Ok(page)
+    }
+
+    /// The page without any section, and where its table ends in the record, unless anything is amiss with that.
+    /// The table is first looked for in so many `front_bytes`.
+    fn read_table(
+        log: &Log,
+        indexed: &IndexedPage,
+        front_bytes: usize,
+        buffers: &mut ReadBuffers,
+    ) -> Result<Option<(Box<Self>, usize)>> {
+        let base = indexed.stored.base();
+        let ReadBuffers { front, delta, .. } = buffers;
+        let Some(mut body) = log.read_front((base, RecordKind::Page), front_bytes, front) else {
+            return Ok(None);
+        };
+        let Ok(table) = Holes::skip(&mut body).and_then(|_| Table::of(body)) else {
+            return Ok(None);
+        };
+        let table_end = front_bytes - body.len() + table.bytes;
+        if table_end > front_bytes {
+            return Self::read_table(log, indexed, table_end, buffers);
+        }
+        if !table.is_intact(body) {
+            return Ok(None);
+        }
+        let delta = match indexed.stored.delta() {
+            Some(at) => Delta::of(read_delta_body(log, at, delta)?)?,
+            None => Delta::empty(table.heading),
+        };
+        if indexed.check(&table.heading, &delta).is_err() {
+            return Ok(None);
+        }
+        let rows = table.rows(base.bytes() as usize - table_end, &delta).ok();
+        Ok(rows.map(|rows| (Self::new(indexed, rows, &delta), table_end)))
+    }
+
+    fn new(indexed: &IndexedPage, rows: Vec<Row>, delta: &Delta<'_>) -> Box<Self> {
+        Box::new(Self {
+            indexed: *indexed,
+            rows,
+            changes: delta.changes.to_vec(),
+            base_tag: delta.base_tag,
+            grown_bytes: delta.grown_bytes,
+            is_hashed: delta.is_hashed(),
+            leaves: Vec::new(),
+            skipped_bytes: 0,
+        })
+    }
+
+    /// Reads in one call all from the first section that `spans` reach to the last, and checks those that they reach.
+    /// `None` if any of those has no checksum, or fails it.
+    fn read_sections(&mut self, log: &Log, table_end: usize, spans: &[Span]) -> Option<()> {
+        let all = self.rows_around(spans);
+        let at = self.leaves_of(all.clone());
+        if at.is_empty() {
+            return Some(());
+        }
+        self.skipped_bytes = at.start;
+        let at = table_end + at.start..table_end + at.end;
+        log.read_part(self.indexed.stored.base(), at, &mut self.leaves)?;
+        for span in spans {
+            for at in if spans.len() == 1 { all.clone() } else { self.rows_in(span) } {
+                let row = &self.rows[at];
+                if !row.is_read && row.checksum? != checksum(self.packed(row).as_slice()) {
+                    return None;
+                }
+                self.rows[at].is_read = true;
+            }
+        }
+        Some(())
+    }
+
+    /// Reads all its sections.
+    pub(super) fn read_whole(&mut self, log: &Log) -> Result<()> {
+        let raw = RawPage::read(log, &self.indexed)?;
+        self.keep_sections(0..self.rows.len(), raw.table_and_leaves()?.1)
+    }
+
+    /// Copies the sections at these indexes from `all` the leaves of its base, which have been checked.
+    fn keep_sections(&mut self, rows: Range<usize>, all: &[u8]) -> Result<()> {
+        let at = self.leaves_of(rows.clone());
+        self.skipped_bytes = at.start;
+        self.leaves = all.get(at).ok_or(Malformed)?.to_vec();
+        for row in &mut self.rows[rows] {
+            row.is_read = true;
+        }
+        Ok(())
+    }
+
+    /// Where among the leaves of its base those of the sections at these indexes are.
+    fn leaves_of(&self, rows: Range<usize>) -> Range<usize> {
+        match &self.rows[rows] {
+            [] => 0..0,
+            rows => rows[0].leaves.start as usize..rows[rows.len() - 1].leaves.end as usize,
+        }
+    }
+
+    /// The indexes of all sections from the first that the ascending `spans` reach to the last.
+    fn rows_around(&self, spans: &[Span]) -> Range<usize> {
+        let Some((first, last)) = spans.first().zip(spans.last()) else { return 0..0 };
+        self.rows_in(&Span { first: first.first, last: last.last })
+    }
+
+    /// The indexes of the sections that `span` reaches.
+    #[inline]
+    pub(super) fn rows_in(&self, span: &Span) -> Range<usize> {
+        let end = self.rows.partition_point(|row| !precedes(&span.last, row.path.first_key()));
+        let is_reached = |Row { path, .. }: &&Row| {
+            !precedes(path.first_key(), &span.first) || path.covers(&span.first)
+        };
+        end - self.rows[..end].iter().rev().take_while(is_reached).count()..end
+    }
+
+    fn packed(&self, row: &Row) -> Value<'_> {
+        if row.leaves.is_empty() {
+            return Value::default();
+        }
+        let start = row.leaves.start as usize - self.skipped_bytes;
+        Value::within(&self.leaves, start..start + row.leaves.len())
+    }
+
+    /// The leaves that its base has in one of its sections.
+    #[inline]
+    pub(super) fn run(&self, row: &Row) -> Run<'_> {
+        assert!(row.is_read, "no leaf is used before it has been checked");
+        Run::of(&self.indexed.path, self.packed(row))
+    }
+}
