@@ -161,6 +161,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Millions of small codes cost the joiner's writer, and still do](millions-of-small-codes.md)
 - [Held roots outlast a restart](undo-log.md)
 - [The check after a crash can run in the background](background-check.md)
+- [A start after a crash does not grow with the state](a-start-that-does-not-grow.md)
 - [With AVX2, Keccak works on slices of bits](keccak-in-slices.md)
 - [A joiner's time, stage by stage](a-joiner-stage-by-stage.md)
 - [Small pages cost a block more than they should, and the rest of a change's cost stays](small-pages-cost-a-block-more.md)

@@ -1,5 +1,7 @@
 # The check after a crash can run in the background
 
+**Overturned:** the switch is gone, since [a start now checks only the newest files](a-start-that-does-not-grow.md).
+
 ## The problem
 
 After an unclean stop a node reads every page and code before it answers. By arithmetic that is 24 minutes for 180 GB on a cloud disk of 125 MB/s, after each kill for lack of memory.

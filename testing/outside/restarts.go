@@ -15,7 +15,7 @@ const arrivalMs = 2000
 
 func restarts() []story {
 	return append(bothWays("old-roots", slowInterval, (*trial).keepOldRoots),
-		story{"background-check", checkInBackground})
+		story{"check-after-crash", checkAfterCrash})
 }
 
 // prove records a read of the first account, which most blocks change and every cache has.
@@ -110,11 +110,12 @@ func (t *trial) readAhead() {
 	}
 }
 
-// checkInBackground has clients and peers meet damage that the node has not yet looked for.
-func checkInBackground() {
-	c, genesis := newChain("background-check.toml", time.Hour, contracts, 0)
-	server := founder(c, genesis, "background-check-server", nil)
-	n := newNode(c, "background-check", "--background-check", "--peer", server.enode())
+// checkAfterCrash has clients and peers wait for a node whose files a crash has left rotten, and without
+// parity. All of this store is among its newest files. The node has the flag of earlier releases that skipped the wait.
+func checkAfterCrash() {
+	c, genesis := newChain("check-after-crash.toml", time.Hour, contracts, 0)
+	server := founder(c, genesis, "check-after-crash-server", nil)
+	n := newNode(c, "check-after-crash", "--background-check", "--peer", server.enode())
 	n.found(genesis)
 	go c.keepGrowing()
 	go feed(c, server)
@@ -128,7 +129,7 @@ func checkInBackground() {
 		}
 		n.start()
 		n.recovers(c, "a rotten log")
-		n.until("repair", "its check in the background finds all damage", func(status) bool { return n.command("verify").Run() == nil })
+		n.expect("repair", n.command("verify").Run() == nil, "no damage is left when it is synced after a crash")
 	}
 	n.audit(c, number(n.recovers(c, "its repairs")))
 	c.halt.Lock()

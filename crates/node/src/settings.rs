@@ -126,13 +126,6 @@ pub struct Settings {
     #[arg(long, value_name = "HASH")]
     pub give_up_block: Vec<B256>,
 
-    // It gains the time to read the store, which is 24 minutes for 180 GB at 125 MB/s. It is off because the node can
-    // then say `synced` with a damaged page that it has not met yet, though no read returns one. Turn it on where
-    // the disk is slow, and a balancer or a client retries a failed read. See journal/background-check.md.
-    /// After a crash, answer while the files are being checked, and not only afterwards
-    #[arg(long)]
-    pub background_check: bool,
-
     /// Ask every peer for snap/1's ranges, even one that offers lark/1's smaller ones
     #[arg(long)]
     pub plain_snap: bool,

@@ -79,7 +79,7 @@ fn a_base_that_the_check_after_a_crash_has_not_read_is_checked_once_the_store_is
 }
 
 #[test]
-fn a_check_in_the_background_is_waited_for_only_once_damage_has_shown() {
+fn after_a_crash_nothing_is_answered_until_damage_in_the_newest_files_is_mended() {
     let (disk, code) = (SimFs::default(), vec![7; 1000]);
     let mut store = disk.open_store(Options::default()).unwrap();
     store.write(&Proven::from_codes(vec![code.clone().into(), vec![8; 1000].into()])).unwrap();
@@ -93,22 +93,18 @@ fn a_check_in_the_background_is_waited_for_only_once_damage_has_shown() {
         }
     }
 
-    for is_in_background in [false, true] {
-        let (told, events) = mpsc::channel();
-        let access = Access::new(move |event| drop(told.send(event)));
-        let (mut supervisor, access) =
-            start_with(&disk.copy(), access.checking_in_background(is_in_background));
-        let may_answer = || {
-            access.check_files(|| true);
-            events.try_iter().any(|event| matches!(event, Event::FilesChecked))
-        };
-        assert_eq!(may_answer(), is_in_background);
-        assert!(matches!(access.failure(), Some(Error::Damaged(_))));
-        supervisor.close();
-        assert!(supervisor.open(|| true).is_some());
-        assert!(access.waits_for_check());
-        assert!(may_answer() && access.is_checked());
-    }
+    let (told, events) = mpsc::channel();
+    let (mut supervisor, access) = start_with(&disk, Access::new(move |it| drop(told.send(it))));
+    let may_answer = || {
+        access.check_files(|| true);
+        events.try_iter().any(|event| matches!(event, Event::FilesChecked))
+    };
+    assert!(!may_answer());
+    assert!(matches!(access.failure(), Some(Error::Damaged(_))));
+    supervisor.close();
+    assert!(supervisor.open(|| true).is_some());
+    assert!(!access.is_checked());
+    assert!(may_answer() && access.is_checked());
 }
 
 #[test]

@@ -58,7 +58,7 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
         }
     }
     match report.progress.phase {
-        Phase::Follow if shared.store.waits_for_check() => {
+        Phase::Follow if !shared.store.is_checked() => {
             let share = shared.store.reader().map_or(0.0, |reader| reader.checked_share());
             Reason::CheckingFiles { percent: (share * 100.0) as u8 }
         }

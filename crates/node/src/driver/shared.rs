@@ -76,7 +76,6 @@ impl Shared {
         let inbox = Arc::new(Inbox::new());
         let events = inbox.clone();
         let store = Access::new(move |event| events.send(Input::Event(event)))
-            .checking_in_background(settings.background_check)
             .keeping_pieces(super::config::recent_piece_bytes(settings));
         let store = Arc::new(store);
         let proposals =

@@ -20,20 +20,7 @@ use super::DamageReports;
 pub struct Access {
     state: RwLock<State>,
     tell: Box<dyn Fn(Event) + Send + Sync>,
-    checks_in_background: bool,
     recent_piece_bytes: usize,
-}
-
-/// What is known of a store's files.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Files {
-    /// They have been checked, or the last stop was clean.
-    Sound,
-    /// The last stop was unclean.
-    Unchecked,
-    /// The same, and some damage has already shown, so there may well be more.
-    #[default]
-    Suspect,
 }
 
 #[derive(Default)]
@@ -44,7 +31,8 @@ struct State {
     recent_pieces: Arc<RecentPieces>,
     /// Why it is not open, or is about to be closed.
     failure: Option<Error>,
-    files: Files,
+    /// Whether its files have been checked, or the last stop was clean.
+    is_checked: bool,
     /// The engine's permission to answer from this opening of it.
     ready: Arc<OnceLock<Ready>>,
     /// Dropped to wake those who wait on [`Access::ending`].
@@ -54,22 +42,12 @@ struct State {
 impl Access {
     /// `tell` passes an event on to the engine, in order.
     pub fn new(tell: impl Fn(Event) + Send + Sync + 'static) -> Self {
-        Self {
-            state: RwLock::default(),
-            tell: Box::new(tell),
-            checks_in_background: false,
-            recent_piece_bytes: 0,
-        }
+        Self { state: RwLock::default(), tell: Box::new(tell), recent_piece_bytes: 0 }
     }
 
     /// The same, but it keeps this much of the pieces that it has sent, to send them again.
     pub fn keeping_pieces(self, recent_piece_bytes: usize) -> Self {
         Self { recent_piece_bytes, ..self }
-    }
-
-    /// The same, but answers need not wait for [`Self::check_files`] unless damage has shown.
-    pub fn checking_in_background(self, checks_in_background: bool) -> Self {
-        Self { checks_in_background, ..self }
     }
 
     /// Whether the store is open and has not failed.
@@ -95,18 +73,9 @@ impl Access {
         self.state.read().failure.clone()
     }
 
-    /// Whether its files are known to be sound.
+    /// Whether the last stop was clean, or [`Self::check_files`] has ended. Until then nothing is answered.
     pub fn is_checked(&self) -> bool {
-        self.state.read().files == Files::Sound
-    }
-
-    /// Whether nothing may be answered until [`Self::check_files`] has ended.
-    pub fn waits_for_check(&self) -> bool {
-        !self.may_answer_from(self.state.read().files)
-    }
-
-    fn may_answer_from(&self, files: Files) -> bool {
-        files == Files::Sound || (files == Files::Unchecked && self.checks_in_background)
+        self.state.read().is_checked
     }
 
     /// Whether others may be given what it holds.
@@ -138,7 +107,7 @@ impl Access {
         }
         let state = self.state.read();
         let is_ready = state.ready.get().is_some();
-        let may_answer = is_ready || self.may_answer_from(state.files);
+        let may_answer = is_ready || state.is_checked;
         let reader = if may_answer { state.reader.clone() } else { None };
         let recent = state.recent_pieces.clone();
         drop(state);
@@ -185,24 +154,20 @@ impl Access {
         self.run(|reader| checkpoint.run(reader).map(|()| Some(Event::Checkpointed)));
     }
 
-    /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
-    /// read, by default before anything is answered. It gives up when `go_on` returns false.
+    /// After an unclean stop, reads the files that a crash can have harmed and those without parity. The scrub reads
+    /// the rest. It gives up when `go_on` returns false.
     pub fn check_files(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
-            let is_awaited = self.waits_for_check();
-            if !is_awaited {
-                self.tell(Event::FilesChecked);
-            }
             if !self.is_checked() {
                 if !reader.check_files(go_on)? {
                     return Ok(None);
                 }
                 info!(
-                    "the last stop was unclean; the files have been checked, and none is damaged"
+                    "the last stop was unclean; the newest files have been checked, and none is damaged"
                 );
-                self.state.write().files = Files::Sound;
+                self.state.write().is_checked = true;
             }
-            Ok(is_awaited.then_some(Event::FilesChecked))
+            Ok(Some(Event::FilesChecked))
         });
     }
 
@@ -243,9 +208,9 @@ impl Access {
         (self.tell)(event);
     }
 
-    pub(super) fn open(&self, reader: Reader, files: Files) -> Arc<OnceLock<Ready>> {
+    pub(super) fn open(&self, reader: Reader, is_checked: bool) -> Arc<OnceLock<Ready>> {
         let recent_pieces = Arc::new(RecentPieces::new(self.recent_piece_bytes));
-        let state = State { reader: Some(reader), recent_pieces, files, ..State::default() };
+        let state = State { reader: Some(reader), recent_pieces, is_checked, ..State::default() };
         let ready = state.ready.clone();
         *self.state.write() = state;
         ready
@@ -273,7 +238,7 @@ impl Access {
         let next = State { failure: state.failure.clone(), ..State::default() };
         let last = std::mem::replace(&mut *state, next);
         drop(state);
-        last.failure.map_or(Ok(last.files == Files::Sound), Err)
+        last.failure.map_or(Ok(last.is_checked), Err)
     }
 
     pub(super) fn set_failure(&self, failure: Error) {

@@ -31,7 +31,7 @@ use larkspur_sync::{ChainReader, Event, Ready, Resume, Write};
 use tracing::warn;
 
 pub use self::access::Access;
-use self::access::{Files, read_for_reported_damage};
+use self::access::read_for_reported_damage;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
@@ -53,7 +53,6 @@ pub struct Supervisor {
     /// The failure that was last logged.
     logged: Option<Error>,
     last_repair: Option<Repair>,
-    has_met_damage: bool,
     /// The number of the base that the store had when its files last needed a check.
     base_at_check: Option<u64>,
 }
@@ -90,7 +89,6 @@ impl Supervisor {
             remedy: Remedy::default(),
             logged: None,
             last_repair: None,
-            has_met_damage: false,
             base_at_check: None,
         };
         supervisor.remedy.is_reported = supervisor.damage_reports().is_any_left();
@@ -205,18 +203,11 @@ impl Supervisor {
             return Ok(None);
         }
         let resume = Resume::of(&store)?;
-        let was_clean = self.folder.mark_running()?;
-        let files = if was_clean || is_checked {
-            Files::Sound
-        } else if self.has_met_damage || store.has_lost_mark() {
-            Files::Suspect
-        } else {
-            Files::Unchecked
-        };
-        if files != Files::Sound {
+        let is_checked = self.folder.mark_running()? || is_checked;
+        if !is_checked {
             self.base_at_check = store.base().map(|base| base.number);
         }
-        let ready = self.access.open(store.reader(), files);
+        let ready = self.access.open(store.reader(), is_checked);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
     }
@@ -300,7 +291,7 @@ impl Supervisor {
                 self.remedy.mend = Some((store, is_checked));
                 Err(Error::Locked)
             }
-            // If there is damage at all, the check of the files after the next opening finds it.
+            // If there is damage at all, a read or the scrub finds it again.
             Err(error) => {
                 self.remedy.repair = false;
                 Err(error)
@@ -323,10 +314,7 @@ impl Supervisor {
         match failure {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
-            Error::Damaged(_) => {
-                self.remedy.repair = true;
-                self.has_met_damage = true;
-            }
+            Error::Damaged(_) => self.remedy.repair = true,
             Error::Full | Error::NeedsRoom(_) => self.remedy.no_room = Some(failure.clone()),
             _ => {}
         }

@@ -20,7 +20,7 @@ use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
 use super::note::Note;
 use super::parity::HeadParity;
-use super::prefetch::{BLOCK_BYTES, runs};
+use super::prefetch::{GAP_BYTES, runs};
 use super::record::{self, Location, LogPosition, RecordKind};
 use super::records::{Records, deltas_in};
 use super::scan::{Found, Scanner};
@@ -504,7 +504,7 @@ impl Log {
     /// A log from which just these `records` can be read, as the device has them.
     pub(crate) fn on_device(&self, records: impl Iterator<Item = Location>) -> Self {
         let mut files = BTreeMap::new();
-        for (number, bytes) in runs(records, BLOCK_BYTES) {
+        for (number, bytes) in runs(records, GAP_BYTES) {
             if let Some(file) = self.file(number) {
                 files.entry(number).or_insert_with(|| OnDevice::new(file)).load(bytes);
             }

@@ -10,10 +10,10 @@ use super::record::{self, Location, LogPosition, RecordKind};
 const SAMPLE_ONE_IN: usize = 15;
 
 /// Records that lie closer together than a block of the device are asked for as one.
-pub(super) const BLOCK_BYTES: u64 = 4 << 10;
+const BLOCK_BYTES: u64 = 4 << 10;
 
-/// The same for deltas that are to be held. A cloud volume reads this much in the time of one more I/O.
-const DELTA_GAP_BYTES: u64 = 32 << 10;
+/// The same where many records are read in order. A cloud volume reads this much in the time of one more I/O.
+pub(crate) const GAP_BYTES: u64 = 32 << 10;
 
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
 const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
@@ -56,7 +56,7 @@ impl Log {
     /// Reads the ascending `deltas`, which are all the live ones between `start` and those that it holds, and holds
     /// them too. One that is not intact is left out, so that its damage is found in the usual way.
     pub(crate) fn hold_deltas(&self, deltas: &[Location], start: LogPosition) {
-        self.prefetch_runs(deltas.iter().copied(), DELTA_GAP_BYTES);
+        self.prefetch_runs(deltas.iter().copied(), GAP_BYTES);
         let read = |delta: &Location| {
             let mut bytes = vec![0; delta.bytes() as usize];
             self.file(delta.start.file)?.read_at(&mut bytes, delta.start.offset.into()).ok()?;

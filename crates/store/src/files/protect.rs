@@ -199,6 +199,14 @@ impl Log {
         Ok(names)
     }
 
+    /// Whether the log's `file` with this `number` is such a one. Parity of the right size is not read, since a
+    /// large store has hundreds of files.
+    pub(crate) fn lacks_parity(&self, number: u32, file: &Arc<dyn File>) -> Result<bool> {
+        let folder = self.folder();
+        Ok(!folder.has_parity_for(Name::Log(number), file.size()?)?
+            && folder.protected_bytes(file)?.is_none())
+    }
+
     /// Whether a read-only log ends in this file, and the file's writer has protected it up to there and not ended it.
     fn is_head_of_another(&self, name: Name, file: &Arc<dyn File>) -> Result<bool> {
         let end = self.end();

@@ -14,7 +14,7 @@ use twox_hash::XxHash3_64;
 pub(super) const FRAME_BYTES: usize = 16;
 
 /// A place in the log. Later places are greater.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LogPosition {
     pub file: u32,
     pub offset: u32,

@@ -107,6 +107,11 @@ impl Index {
         self.branches.len()
     }
 
+    /// It has no more pages than this.
+    pub(crate) fn most_pages(&self) -> usize {
+        16 * self.branch_count() + self.tree_count()
+    }
+
     /// The cell at exactly `path`, or an empty one if a page lies above that.
     pub(crate) fn cell(&self, tree: Tree, path: &Path) -> Cell {
         (0..path.depth()).fold(self.root(tree), |cell, depth| match cell {

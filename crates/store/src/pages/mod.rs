@@ -4,6 +4,7 @@
 //! the base was written. Both name their tree and path, so a scan of the log can place them. A small
 //! storage tree has no page of its own: it lies *inline*, beside its account.
 
+mod base_name;
 mod changes;
 mod cut;
 mod delta;
@@ -19,6 +20,7 @@ mod scan;
 mod stored;
 mod table;
 
+pub(crate) use self::base_name::BaseName;
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::cut::{Cut, Links};
 pub(crate) use self::delta::{DeltaHasher, NextDelta};

@@ -16,6 +16,7 @@ use super::view::View;
 use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
+use crate::scrub::Extent;
 use crate::shared::Shared;
 use crate::{
     ChainNotes, DiskUse, Options, Packed, Proofs, Result, SavedBlock, SourceNotes, proof_log,
@@ -355,14 +356,20 @@ impl Reader {
         crate::scrub::scrub_parity(&self.shared.log, &go_on)
     }
 
-    /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or
-    /// has found damage, goes on from there when it is called again in the same opening.
+    /// Reads the newest 256 MiB of the log and every file without parity, as fast as the disk allows. That is what a
+    /// start after a crash needs. One that has been stopped, or has found damage, goes on from there when it is called
+    /// again in the same opening.
     pub fn check_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {
         let (from, _) = self.published.read().checked;
-        self.shared.check(from, |at, share| {
+        self.shared.check(&Extent::after_crash(&self.shared.log)?, from, |at, share| {
             self.published.write().checked = (at, share);
             go_on()
         })
+    }
+
+    /// Like [`Self::scrub`], as fast as the disk allows.
+    pub fn check_all_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        self.shared.check(&Extent::whole(&self.shared.log)?, LogPosition::default(), |_, _| go_on())
     }
 
     /// How far [`Self::check_files`] has come, from 0 to 1.

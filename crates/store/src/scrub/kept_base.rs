@@ -49,5 +49,5 @@ pub(super) fn scrub_kept_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<boo
 fn check_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<bool> {
     let options = Options { read_only: true, ..Options::default() };
     let frozen = log.folder().freeze()?;
-    Store::open_on(Arc::new(frozen), log.folder().dir(), options)?.reader().check_files(go_on)
+    Store::open_on(Arc::new(frozen), log.folder().dir(), options)?.reader().check_all_files(go_on)
 }

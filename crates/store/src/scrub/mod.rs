@@ -1,4 +1,4 @@
-//! Reading all that any held root needs: slowly in a *scrub*, or at the disk's speed in a *check*.
+//! Reading what any held root needs, in the order of the disk: slowly in a *scrub*, or at the disk's speed in a *check*.
 //!
 //! The index says what to read, so garbage is passed over. Only an opening reads any, and
 //! `rehearsal` scrubs that. What is written or moved meanwhile may be left out: the writer
@@ -6,33 +6,26 @@
 //!
 //! Both read past the page cache. What the device has lost is written back, from parity or else from the cache.
 
+mod extent;
 mod kept_base;
 mod outside;
 mod parity;
 mod rehearsal;
-
-use std::ops::Range;
+mod sweep;
 
 use alloy_primitives::B256;
 use rayon::prelude::*;
 
+pub(crate) use self::extent::Extent;
 pub use self::outside::ParityCheck;
 pub(crate) use self::parity::{make_parity, scrub_parity};
 pub(crate) use self::rehearsal::rehearse_opening;
+use self::sweep::{Sweep, rounds};
 use crate::files::{Location, Log, LogPosition, Name, restore};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
-use crate::shared::{READ_TOGETHER, Shared};
+use crate::shared::Shared;
 use crate::{Error, Result};
-
-/// A check goes through the log in about this many stretches. Each takes a walk through the whole index,
-/// and memory for the list of what is in it, which is then about a tenth of the index's.
-const STRETCHES: u64 = 24;
-
-/// A shorter stretch would not be worth that walk, unless it has this many codes. A code may take far less room in the
-/// log than in that list.
-const MIN_STRETCH_BYTES: u64 = 512 << 20;
-const STRETCH_CODES: u64 = 100_000;
 
 /// Pages that are passed under one lock of the index, so that the writer waits little.
 const WALKED_TOGETHER: usize = 4096;
@@ -40,8 +33,11 @@ const WALKED_TOGETHER: usize = 4096;
 /// What a scrub reads between two calls of `go_on`.
 const ROUND_BYTES: u64 = 1 << 20;
 
-/// The records that a check reads between two, which are enough to keep a fast device busy.
-const CHECK_ROUND: usize = 256 * READ_TOGETHER;
+/// The rounds that a check reads at once, which are enough to keep a fast device busy.
+const CHECKED_TOGETHER: usize = 8;
+
+/// A check of less than this is over before other threads would help.
+const SHARED_OUT_BYTES: u64 = 64 << 20;
 
 /// Something in the log that the index names.
 #[derive(Clone, Copy, Debug)]
@@ -81,15 +77,9 @@ impl Live {
 }
 
 impl Shared {
-    /// All that is `wanted` of what the index names, by where it starts.
-    pub(crate) fn live(&self, wanted: impl Fn(&Live) -> bool) -> Vec<Live> {
-        let mut found = Vec::new();
+    /// Shows `visit` all that the index names.
+    fn for_each_live(&self, mut visit: impl FnMut(Live)) {
         let mut walk = Walk::all();
-        let mut visit = |live| {
-            if wanted(&live) {
-                found.push(live);
-            }
-        };
         while !walk.is_done() {
             let pages = walk.next_pages(&self.index.read(), WALKED_TOGETHER);
             for page in pages {
@@ -101,24 +91,46 @@ impl Shared {
         for (hash, at) in self.index.read().codes().iter() {
             visit(Live::Code(*hash, *at));
         }
+    }
+
+    /// All that is `wanted` of what the index names, by where it starts.
+    pub(crate) fn live(&self, wanted: impl Fn(&Live) -> bool) -> Vec<Live> {
+        let mut found = Vec::new();
+        self.for_each_live(|live| {
+            if wanted(&live) {
+                found.push(live);
+            }
+        });
         found.sort_unstable_by_key(Live::start);
         found
     }
 
-    /// Reads everything in the order of the index, which needs no list of all pages. `go_on` is asked
-    /// before each round. If it returns false, so does this.
+    /// Reads everything. `go_on` is asked before each round. If it returns false, so does this.
     ///
-    /// It begins at a random round. A pass can take days, and otherwise a node that is restarted more
+    /// It begins at a random place. A pass can take days, and otherwise a node that is restarted more
     /// often than that would never read the end of its store.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
         self.try_dropped()?;
         if !kept_base::scrub_kept_base(&self.log, &go_on)? {
             return Ok(false);
         }
-        let rounds = self.scrub_rounds(0..0, &go_on)?.unwrap_or(0);
-        let first = (self.log.folder().random() >> 32) % rounds.max(1);
-        Ok(self.scrub_rounds(first..u64::MAX, &go_on)?.is_some()
-            && self.scrub_rounds(0..first, &go_on)?.is_some())
+        let extent = Extent::whole(&self.log)?;
+        let lot = (self.log.folder().random() >> 32) as u32;
+        let first = extent.place_at(f64::from(lot) / f64::from(u32::MAX));
+        let sweep = Sweep::new(self, lot);
+        let later = sweep.records(|at| at >= first && extent.contains(at));
+        let earlier = sweep.records(|at| at < first);
+        for (count, round) in rounds(later.chain(earlier)).enumerate() {
+            if !go_on() {
+                return Ok(false);
+            }
+            self.restore_all(&sweep.suspects(&round)?)?;
+            // Ever more seldom, since a bad sector can hold the device up for seconds.
+            if count.is_power_of_two() {
+                self.try_dropped()?;
+            }
+        }
+        Ok(true)
     }
 
     /// Asks for a repair if any of the records that the store has dropped are back.
@@ -130,101 +142,28 @@ impl Shared {
         Ok(())
     }
 
-    /// Reads the `wanted` rounds of a scrub. Returns how many there are in all, unless it was stopped.
-    fn scrub_rounds(&self, wanted: Range<u64>, go_on: impl Fn() -> bool) -> Result<Option<u64>> {
-        let mut rest = self.in_order_of_index().peekable();
-        let mut rounds = 0;
-        while rest.peek().is_some() {
-            let mut round = Vec::new();
-            let mut bytes = 0;
-            while bytes < ROUND_BYTES
-                && let Some(live) = rest.next()
-            {
-                bytes += live.locations().map(|record| record.bytes()).sum::<u64>();
-                round.push(live);
-            }
-            if wanted.contains(&rounds) {
-                if !go_on() {
-                    return Ok(None);
-                }
-                self.read_all(&round)?;
-                // Ever more seldom, since a bad sector can hold the device up for seconds.
-                if (rounds - wanted.start).is_power_of_two() {
-                    self.try_dropped()?;
-                }
-            }
-            rounds += 1;
-        }
-        Ok(Some(rounds))
-    }
-
-    /// All that the index names. It is listed a part at a time.
-    fn in_order_of_index(&self) -> impl Iterator<Item = Live> {
-        let mut walk = Walk::all();
-        let pages = std::iter::from_fn(move || {
-            (!walk.is_done()).then(|| walk.next_pages(&self.index.read(), READ_TOGETHER))
-        });
-        // These come after them, since a page can become held during the walk.
-        let held = (0..).step_by(WALKED_TOGETHER).map(|first| self.held_from(first));
-        let held = held.take_while(|some| !some.is_empty()).flatten();
-        let locate = |hash| Some(Live::Code(hash, *self.index.read().codes().get(&hash)?));
-        pages.flatten().map(Live::Page).chain(held).chain(self.code_hashes().filter_map(locate))
-    }
-
-    /// Some of the held pages, from the `first` on. New ones come before all others, and those that go are
-    /// the last. So a scrub may meet a page twice, but passes over none.
-    fn held_from(&self, first: usize) -> Vec<Live> {
-        let mut held = Vec::new();
-        let mut at = 0;
-        self.index.read().held_pages(|page| {
-            if (first..first + WALKED_TOGETHER).contains(&at) {
-                held.push(Live::Held(page));
-            }
-            at += 1;
-        });
-        held
-    }
-
-    /// Reads all that starts at `from` or later, in the order of the disk and on all cores. `go_on` is
-    /// told before each round how far it has come, and what share of the log that is. If it returns
-    /// false, so does this.
+    /// Reads the records of `extent` that start at `from` or later. `go_on` is told how far it has come, and what
+    /// share of the extent that is. If it returns false, so does this.
     pub(crate) fn check(
         &self,
-        mut from: LogPosition,
+        extent: &Extent,
+        from: LogPosition,
         go_on: impl Fn(LogPosition, f64) -> bool,
     ) -> Result<bool> {
-        let mut sizes = Vec::new();
-        for (number, file) in self.log.files() {
-            sizes.push((number, file.size()?));
-        }
-        let bytes_before = |at: LogPosition| -> u64 {
-            let earlier = sizes.iter().filter(|(number, _)| *number < at.file);
-            earlier.map(|(_, bytes)| bytes).sum::<u64>() + u64::from(at.offset)
-        };
-        let all_bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
-        let for_codes = 1 + self.index.read().codes().len() as u64 / STRETCH_CODES;
-        let stretch_bytes =
-            MIN_STRETCH_BYTES.min(all_bytes / for_codes + 1).max(all_bytes / STRETCHES);
-        for (number, _) in &sizes {
-            let end = LogPosition { file: *number, offset: u32::MAX };
-            let next = LogPosition { file: number.saturating_add(1), offset: 0 };
-            let is_long = bytes_before(next).saturating_sub(bytes_before(from)) >= stretch_bytes;
-            if !is_long && bytes_before(next) < all_bytes {
-                continue;
+        let sweep = Sweep::new(self, 0);
+        let mut rest = rounds(sweep.records(|at| at >= from && extent.contains(at))).peekable();
+        let together = if extent.bytes() < SHARED_OUT_BYTES { 1 } else { CHECKED_TOGETHER };
+        while rest.peek().is_some() {
+            let some = Vec::from_iter(rest.by_ref().take(together));
+            let start = some[0][0].at.start;
+            if !go_on(start, extent.share_before(start)) {
+                return Ok(false);
             }
-            let stretch = self.live(|live| (from..end).contains(&live.start()));
-            for round in stretch.chunks(CHECK_ROUND) {
-                let at = round[0].start();
-                if !go_on(at, bytes_before(at) as f64 / all_bytes as f64) {
-                    return Ok(false);
-                }
-                if stretch.len() >= CHECK_ROUND {
-                    round.par_chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
-                } else {
-                    round.chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
-                }
-            }
-            from = from.max(next);
+            let suspects = match &some[..] {
+                [round] => vec![sweep.suspects(round)?],
+                _ => some.par_iter().map(|round| sweep.suspects(round)).collect::<Result<_>>()?,
+            };
+            self.restore_all(&suspects.concat())?;
         }
         Ok(true)
     }
@@ -233,15 +172,11 @@ impl Shared {
         self.log.prefetch(all.iter().flat_map(Live::locations));
     }
 
-    /// Reads `all` from the device. What fails there is damage only if the page cache cannot make up for it.
-    fn read_all(&self, all: &[Live]) -> Result<()> {
-        let device = self.log.on_device(all.iter().flat_map(Live::locations));
+    /// Reads what has failed on the device. That is damage only if the page cache cannot make up for it.
+    fn restore_all(&self, suspects: &[Live]) -> Result<()> {
         let mut outcome = Ok(());
-        for live in all {
-            match live.read(&device) {
-                Err(Error::Damaged(_)) => outcome = outcome.and(self.restore_from_cache(live)),
-                read => read?,
-            }
+        for live in suspects {
+            outcome = outcome.and(self.restore_from_cache(live));
         }
         outcome
     }

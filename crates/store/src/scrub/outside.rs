@@ -19,7 +19,7 @@ impl Store {
     /// Fails unless the store in `dir` would open after a reboot, with every page and code readable. It reads past
     /// the page cache and leaves that as it is. It writes nothing, and the store may be in use.
     pub fn check_device(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<()> {
-        Self::open_on_device(fs, dir)?.reader().check_files(|| true).map(drop)
+        Self::open_on_device(fs, dir)?.reader().check_all_files(|| true).map(drop)
     }
 
     /// Compares every file that this store has open with its parity, past the page cache. It writes nothing.

@@ -45,6 +45,7 @@ mod sectors;
 mod single_faults;
 mod snapshots;
 mod space;
+mod starts;
 mod syncs;
 mod unchecked;
 mod undo_log;

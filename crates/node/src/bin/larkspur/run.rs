@@ -73,6 +73,10 @@ pub(crate) struct Args {
     #[arg(long, hide = true, value_name = "BLOCK", value_parser = crate::go_on::refuse_flag)]
     go_on_from: Option<u64>,
 
+    /// Releases up to 0.3.0 have this switch, and their command lines must still work.
+    #[arg(long = "background-check", hide = true)]
+    _background_check: bool,
+
     #[command(flatten)]
     settings: Settings,
 }

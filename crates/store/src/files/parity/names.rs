@@ -5,6 +5,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use super::stripe::parity_bytes;
 use crate::Result;
 use crate::files::{File, Folder, Name};
 
@@ -43,6 +44,14 @@ pub(super) fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 impl Folder {
     pub(super) fn parity_path(&self, name: Name, suffix: &str) -> PathBuf {
         with_suffix(&self.path(name), suffix)
+    }
+
+    /// Whether the file `name` has as much parity as one that was ended at `bytes`.
+    pub(in crate::files) fn has_parity_for(&self, name: Name, bytes: u64) -> Result<bool> {
+        let Some(parity) = if_found(self.fs.open(&self.parity_path(name, WHOLE)))? else {
+            return Ok(false);
+        };
+        Ok(parity.size()? == parity_bytes(bytes, self.sector_bytes))
     }
 
     pub(super) fn remove_parity_files(&self, name: Name, suffixes: &[&str]) -> Result<()> {

@@ -1,0 +1,1 @@
+# A start after a crash does not grow with the state
