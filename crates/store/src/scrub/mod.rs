@@ -15,6 +15,7 @@ mod sweep;
 
 use alloy_primitives::B256;
 use rayon::prelude::*;
+use twox_hash::XxHash3_64;
 
 pub(crate) use self::extent::Extent;
 pub use self::outside::ParityCheck;
@@ -115,7 +116,7 @@ impl Shared {
             return Ok(false);
         }
         let extent = Extent::whole(&self.log)?;
-        let lot = (self.log.folder().random() >> 32) as u32;
+        let lot = XxHash3_64::oneshot(&self.log.folder().random().to_le_bytes()) as u32;
         let first = extent.place_at(f64::from(lot) / f64::from(u32::MAX));
         let sweep = Sweep::new(self, lot);
         let later = sweep.records(|at| at >= first && extent.contains(at));

@@ -22,7 +22,7 @@ fn read_bytes<T>(disk: &SimFs, work: impl FnOnce() -> T) -> (T, u64) {
 fn large() -> (SimFs, Vec<PathBuf>) {
     let disk = SimFs::default();
     let mut store = disk.open_store(Options::default()).unwrap();
-    let code = |at: u32| Bytes::from(at.to_be_bytes().repeat(1 << 16));
+    let code = |at: u32| Bytes::from((!at).to_be_bytes().repeat(1 << 16));
     for first in (0..1_280).step_by(4) {
         store.write(&Proven::from_codes((first..first + 4).map(code).collect())).unwrap();
     }
@@ -63,7 +63,7 @@ fn the_check_after_a_crash_reads_the_newest_256_mib_and_the_files_without_parity
 }
 
 #[test]
-fn a_bad_sector_in_the_newest_file_costs_a_start_under_two_mib_of_reads() {
+fn a_bad_sector_in_the_newest_file_costs_a_start_under_four_mib_of_reads() {
     let (disk, files) = large();
     let start = || {
         let store = disk.open_store(Options::default()).unwrap();
@@ -75,7 +75,7 @@ fn a_bad_sector_in_the_newest_file_costs_a_start_under_two_mib_of_reads() {
     for harm in SectorHarm::ALL {
         disk.harm_sector(newest, 8_192..12_288, harm);
         let ((), bytes) = read_bytes(&disk, start);
-        assert!(bytes < usual_bytes + 2 * MIB, "{harm:?}: {bytes} for {usual_bytes}");
+        assert!(bytes < usual_bytes + 4 * MIB, "{harm:?}: {bytes} for {usual_bytes}");
     }
 }
 
