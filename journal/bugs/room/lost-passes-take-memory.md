@@ -14,6 +14,9 @@ The nodes that a pass leaves to the next were kept by hash. Most places have ano
 
 One node is kept for each place: that of the latest pass (`sync/src/snap/known.rs`).
 
+With the pages of format 13 the seed took another course, and passed the bound again, with 1,532,495 bytes. The nodes of subtrees that a pass had finished were still kept.
+The store has those hashes, so such a node can never be asked for again. A pass now drops it when its last open node closes, and the same moment of the run has 1,253,817 bytes.
+
 ## Cost
 
 Two storage trees with the same contents no longer share those nodes.

@@ -80,6 +80,12 @@ impl Frontier {
         from_root.take_while(move |place| place.0 == tree).map(|(_, path)| path)
     }
 
+    /// Whether any node of `tree` at or under `path` is open.
+    pub(super) fn has_open_under(&self, tree: Tree, path: &Path) -> bool {
+        let next = self.open.range((tree, *path)..).next();
+        next.is_some_and(|((its_tree, its_path), _)| *its_tree == tree && path.leads_to(its_path))
+    }
+
     /// The account of the first storage tree that has open nodes.
     pub(super) fn first_storage(&self) -> Option<B256> {
         let ((tree, _), _) = self.open.range(FIRST_STORAGE..).next()?;

@@ -23,7 +23,7 @@ use larkspur_wire::PeerId;
 use super::debts::DebtQueue;
 use super::frontier::{Frontier, ROOT};
 use super::known::KnownNodes;
-use super::picker::without;
+use super::picker::{within, without};
 use super::prefetch::{PrefetchResults, Prefetcher};
 use super::ranges::Ranges;
 use crate::ewma::Ewma;
@@ -426,6 +426,12 @@ impl Heal {
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             pass.frontier.open((tree, path, node));
             self.prefetcher.on_opened((tree, path));
+        }
+        if let Some(ranges) = ranges.filter(|_| scope >= Scope::Downloaded) {
+            self.known.drop_finished(place, |path| {
+                !pass.frontier.has_open_under(tree, path)
+                    && within(ranges.open(), path.span()).next().is_none()
+            });
         }
     }
 
