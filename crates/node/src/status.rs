@@ -79,11 +79,14 @@ pub struct Status {
     /// Whether a large block is.
     #[serde(skip)]
     pub is_block_arriving: bool,
+    /// Whether it applies blocks more slowly than the chain makes them.
+    #[serde(skip)]
+    pub is_outrun: bool,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
     pub checkpoints: u64,
-    /// Time for which requests were held back because the disk was behind.
+    /// Time for which requests or blocks were held back because the disk was behind.
     pub disk_wait_seconds: f64,
     /// State and blocks sent to other nodes.
     pub served_bytes: u64,

@@ -125,9 +125,10 @@ impl Engine {
     /// Call it whenever there are events, and otherwise after [`Self::next_step_in`].
     pub fn step(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
         let passed = self.clock.advance(now);
-        self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
         let was_applying = self.syncer.as_ref().is_some_and(Syncer::is_applying_blocks);
         self.writer_load.on_time_passed(passed, was_applying);
+        let blocks_waited = (was_applying && self.writer_load.is_the_limit()) || self.is_outrun();
+        self.recorder.on_time_passed(passed, blocks_waited, self.syncer.as_ref().map(Syncer::snap));
         self.chain.set_time(&self.clock);
         if self.clock.gap().is_some() {
             // If a peer has dropped us unnoticed meanwhile, its system answers with a reset.
@@ -163,6 +164,10 @@ impl Engine {
         self.review_peers();
         self.clock.set_idle_time(self.idle_time());
         std::mem::take(&mut self.actions)
+    }
+
+    fn is_outrun(&self) -> bool {
+        self.syncer.as_ref().is_some_and(|syncer| syncer.is_outrun(self.clock.now()))
     }
 
     /// For how long nothing is due by the clock.
@@ -219,6 +224,7 @@ impl Engine {
             is_state_arriving: senders().any(|(id, _)| self.requests.awaits_state_from(id)),
             is_block_arriving: self.recorder.are_chunks_coming(now)
                 || senders().any(|(id, _)| !self.requests.awaits_state_from(id)),
+            is_outrun: self.is_outrun(),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
             ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
         }

@@ -107,6 +107,7 @@ impl Backend for Node {
             held_up_by: self.shared.offenders.lock().stallers(Instant::now()),
             is_state_arriving: report.is_state_arriving,
             is_block_arriving: report.is_block_arriving,
+            is_outrun: report.is_outrun,
             undurable_bytes: report.undurable_bytes,
             checkpoints: report.checkpoints,
             disk_wait_seconds: (report.held_back + own_delay).as_secs_f64(),

@@ -57,7 +57,7 @@ const MAX_FOREIGN_REQUEST_BYTES: usize = 256 << 10;
 const ETH_GOSSIP: Baseline =
     Baseline { burst_bytes: MAX_MESSAGE_BYTES + (512 << 10), bytes_per_second: 6_000 };
 
-/// After the disk was full, the node goes on once it has room for a whole checkpoint.
+/// After the disk was full, the node waits at most for the room of a whole checkpoint.
 const ROOM_BYTES: u64 = 128 << 20;
 
 /// A part of the memory that is shared out. The shares leave room for the HTTP bodies, and as much again is

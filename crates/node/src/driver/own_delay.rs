@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use larkspur_sync::{Phase, Report};
+use larkspur_sync::Report;
 
 /// A job, or a pause in the replies, that is shorter than this is no sign of anything.
 pub(super) const SLOW: Duration = Duration::from_secs(1);
@@ -13,7 +13,7 @@ pub(super) const SLOW: Duration = Duration::from_secs(1);
 pub(super) struct OwnDelay {
     /// Since the last useful reply.
     recent: Duration,
-    /// Of all joining and healing, as far as the engine has not counted it as held back.
+    /// In all, as far as the engine has not counted it as held back.
     pub total: Duration,
     last_served_ago: Duration,
     last_held_back: Duration,
@@ -25,8 +25,7 @@ impl OwnDelay {
             None => self.recent = Duration::ZERO,
             Some(step) if waits_for_store && report.served_ago > SLOW => {
                 self.recent += step;
-                if report.held_back == self.last_held_back && report.progress.phase != Phase::Follow
-                {
+                if report.held_back == self.last_held_back {
                     self.total += step;
                 }
             }
@@ -46,7 +45,6 @@ impl OwnDelay {
 fn peers_are_blamed_only_for_the_silence_in_which_the_store_was_idle() {
     let mut delay = OwnDelay::default();
     let mut report = Report::default();
-    report.progress.phase = Phase::Heal;
     for second in 1..=30 {
         report.served_ago = Duration::from_secs(second);
         delay.observe(&report, second <= 24);

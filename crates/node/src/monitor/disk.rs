@@ -4,7 +4,7 @@ use larkspur_store::{DiskUse, Options};
 
 use crate::{Phase, Progress, units};
 
-/// What a disk needs beyond the store's bound. After a full disk the node waits for this much.
+/// What a disk needs beyond the store's bound. After a full disk the node waits for up to this much.
 const SPARE_BYTES: u64 = 128 << 20;
 
 /// What a join takes on disk for each byte of leaves and code, before any garbage.

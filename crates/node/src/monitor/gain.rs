@@ -4,6 +4,8 @@
 //! So is each freshness period in which the stage under way has not advanced. A download or a pass advances with any
 //! state that arrives, since it has an end. Catching up has none, and advances only if the node's root gets younger.
 //! One block counts as one round at most while it keeps arriving, since the ground that it costs may soon be made up.
+//!
+//! A node that applies blocks more slowly than the chain makes them is stuck at once, however its download goes.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -147,18 +149,23 @@ impl Gain {
         let Progress { phase, heal_passes, .. } = status.progress;
         let is_stuck = self.worked_seconds - self.advanced_at_seconds > patience_seconds(status)
             || (phase != Phase::Follow && heal_passes > self.furthest.heal_passes + FUTILE_ROUNDS);
-        if !is_stuck || !status.reason.is_fetching() {
+        if !(is_stuck || status.is_outrun) || !status.reason.is_fetching() {
             return None;
         }
         let cure = match limit {
+            Some(Limit::Disk) => {
+                "It waits for its disk: see what else is using that, or give it a faster one or more memory."
+            }
+            Some(Limit::Cpu) => "It waits for the processor: see what else is using that.",
+            _ if status.is_outrun => {
+                "Its disk or its processor is too slow for the chain's blocks."
+            }
             Some(Limit::Link) => "Its link is full: it needs a faster one.",
             Some(Limit::Cap) => "Raise --download-rate, which holds it back.",
             // A full link shows only in how several peers share it.
             Some(Limit::Peers) if status.peers.len() > 1 => {
                 "Its peers seem slow or far: name a better one with --peer, and check that its link is not full."
             }
-            Some(Limit::Disk) => "It waits for its disk: see what else is using that.",
-            Some(Limit::Cpu) => "It waits for the processor: see what else is using that.",
             Some(Limit::Peers) | None => "It needs a faster link, or faster or nearer peers.",
         };
         Some(format!("This node is not gaining on the chain. {cure}"))
@@ -248,6 +255,19 @@ mod tests {
         node.status.peers = [1, 2].map(|id| crate::Peer::for_tests(id, 0)).into();
         assert!(node.stuck_seconds(|_, status| status.progress.heal_passes += 1) > 0);
         assert!(node.gain.advice(&node.status, Some(Limit::Peers)).unwrap().contains("--peer"));
+    }
+
+    #[test]
+    fn a_download_whose_blocks_outrun_the_store_is_stuck_at_once_and_blames_no_peer() {
+        let mut node = Watched::new(Reason::Downloading, Phase::Download);
+        node.status.peers = [1, 2].map(|id| crate::Peer::for_tests(id, 0)).into();
+        assert!(node.step(1.0, |status| {
+            status.progress.verified_bytes += 1000;
+            status.is_outrun = true;
+        }));
+        for limit in [None, Some(Limit::Peers), Some(Limit::Link), Some(Limit::Disk)] {
+            assert!(node.gain.advice(&node.status, limit).unwrap().contains("disk"));
+        }
     }
 
     /// Whether it is stuck after passes that each go through 30% of the accounts, and end at these `places` in

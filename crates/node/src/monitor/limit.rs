@@ -9,7 +9,7 @@ use std::{fmt, mem};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Reason, Status};
+use crate::{Peer, Phase, Reason, Status};
 
 /// How many samples are judged together. Fewer would mistake one large reply for a trend.
 const WINDOW: usize = 5;
@@ -78,6 +78,8 @@ pub(crate) struct Sample {
     pub seconds: f64,
     /// CPU time used, over the number of cores that we may use.
     pub busy_seconds: f64,
+    /// That number.
+    pub cores: f64,
     /// The time that verifying and writing have waited for a core, over that number too, if it was read.
     pub cpu_wait_seconds: Option<f64>,
     pub status: Status,
@@ -172,7 +174,11 @@ impl Gauge {
         Some(if is_starved || busy > SATURATED {
             Limit::Cpu
         } else if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
-            Limit::Disk
+            // A small block is applied by one core, however many there are.
+            let last = self.last()?;
+            let is_computing =
+                last.status.progress.phase == Phase::Follow && busy * last.cores > SATURATED;
+            if is_computing { Limit::Cpu } else { Limit::Disk }
         } else if is_capped {
             Limit::Cap
         } else if self.swings_under(SHOWS_THROUGH) {
@@ -234,6 +240,7 @@ mod tests {
             let mut sample = Sample {
                 seconds: second as f64,
                 busy_seconds: 0.0,
+                cores: 8.0,
                 cpu_wait_seconds: None,
                 status,
             };
@@ -295,6 +302,17 @@ mod tests {
             sample.status.disk_wait_seconds = sample.seconds;
         };
         assert_eq!(limit(None, STEADY, starved), Limit::Cpu);
+    }
+
+    #[test]
+    fn a_follower_that_waits_for_its_writer_blames_the_disk_unless_a_whole_core_is_busy() {
+        fn following(sample: &mut Sample, busy_cores: f64) {
+            sample.status.progress.phase = Phase::Follow;
+            sample.status.disk_wait_seconds = sample.seconds;
+            sample.busy_seconds = sample.seconds * busy_cores / sample.cores;
+        }
+        assert_eq!(limit(None, STEADY, |sample| following(sample, 0.2)), Limit::Disk);
+        assert_eq!(limit(None, STEADY, |sample| following(sample, 1.0)), Limit::Cpu);
     }
 
     #[test]

@@ -130,6 +130,7 @@ impl Monitor {
         gauge.observe(Sample {
             seconds,
             busy_seconds: cpu.as_secs_f64() / cores,
+            cores,
             cpu_wait_seconds,
             status,
         });

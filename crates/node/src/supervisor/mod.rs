@@ -26,6 +26,7 @@ mod trust;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_store::{Error, Repair, Result, Store};
 use larkspur_sync::{ChainReader, Event, Ready, Resume, Write};
 use tracing::warn;
@@ -56,6 +57,8 @@ pub struct Supervisor {
     has_met_damage: bool,
     /// The number of the base that the store had when its files last needed a check.
     base_at_check: Option<u64>,
+    /// How often it has gone on after a full disk since a write last advanced the store.
+    tries_for_room: u32,
 }
 
 /// What has to be done before the store is opened again.
@@ -92,6 +95,7 @@ impl Supervisor {
             last_repair: None,
             has_met_damage: false,
             base_at_check: None,
+            tries_for_room: 0,
         };
         supervisor.remedy.is_reported = supervisor.damage_reports().is_any_left();
         match supervisor.folder.open() {
@@ -130,7 +134,11 @@ impl Supervisor {
         if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
             self.access.end(None);
         }
+        let before = self.reached();
         if let Some(written) = self.with_store(|store| write.run(store)) {
+            if self.reached() != before {
+                self.tries_for_room = 0;
+            }
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {
                 warn!("a block is being rolled back; the store will be reopened as it was before");
@@ -187,6 +195,11 @@ impl Supervisor {
                 None
             }
         }
+    }
+
+    /// The store's root, and the number of its base.
+    fn reached(&self) -> Option<(B256, Option<u64>)> {
+        self.store().map(|store| (store.root(), store.position().base().map(|base| base.number)))
     }
 
     fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
@@ -246,9 +259,10 @@ impl Supervisor {
         let Some(no_room) = self.remedy.no_room.clone() else { return Ok(true) };
         let wanted_bytes = match no_room {
             Error::NeedsRoom(needed) => needed.least_bytes.max(self.folder.room_bytes),
-            _ => self.folder.room_bytes,
+            _ => self.folder.room_to_try(self.tries_for_room),
         };
         if self.folder.has_room(wanted_bytes) {
+            self.tries_for_room = self.tries_for_room.saturating_add(1);
             self.remedy.no_room = None;
             self.remedy.tries_until_compaction = 0;
             return Ok(true);

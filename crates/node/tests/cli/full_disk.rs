@@ -6,9 +6,12 @@ use std::os::unix::fs::symlink;
 use std::process::{Child, Command, Stdio};
 
 use larkspur_chain::Network;
+use larkspur_sync::Now;
+use larkspur_trie::Leaves;
 
 use crate::handovers::extend;
 use crate::harness::Place;
+use crate::reasons::changing_contract;
 use crate::source::Source;
 use crate::validating::network;
 use crate::{RUN, common};
@@ -55,6 +58,30 @@ fn status_finds_a_node_that_started_on_a_full_disk() {
     let node = place.start(&format!("{RUN} --datadir disk/data"));
     node.wait_for("disk_full");
     assert!(place.output("status --datadir disk/data --json").contains("disk_full"));
+}
+
+#[test]
+fn a_follower_on_a_small_disk_goes_on_after_each_moment_in_which_that_is_full() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    let mut validator = common::genesis(&place.path("validator"));
+    common::genesis(&place.path("peer/state"));
+    common::genesis(&place.path("disk/data/state"));
+    let peer = place.start(&format!("{RUN} --datadir peer"));
+    let follower = place.start(&format!("{RUN} --datadir disk/data --peer {}", peer.enode()));
+    follower.wait_for("following");
+    // If each moment doubled the room that it waits for, the last would ask for more than the disk has.
+    for number in 1..=5 {
+        fill_disk(&place);
+        let block = changing_contract(vec![number; 100_000].into(), Leaves::default());
+        let header = common::apply(&mut validator, &block, Now::unix_ms());
+        assert!(peer.submit(header.signed(), &block.encode())["error"].is_null());
+        follower.wait_for("disk_full");
+        File::create(place.path("disk/filler")).unwrap();
+        follower.wait_until("it has the block", |status| {
+            status["state"] == "synced" && status["number"] == number
+        });
+    }
 }
 
 #[test]

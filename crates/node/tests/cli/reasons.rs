@@ -347,7 +347,7 @@ impl FastChain {
 }
 
 /// A block that gives the contract this `code` and these `slots`.
-fn changing_contract(code: Bytes, slots: Leaves) -> Block {
+pub(crate) fn changing_contract(code: Bytes, slots: Leaves) -> Block {
     let state = Some(AccountState { nonce: 3, balance: U256::ZERO, code_hash: keccak256(&code) });
     let change = AccountChange { key: keccak256(common::CONTRACT), wipe: false, state, slots };
     Block { accounts: vec![change], codes: vec![code] }

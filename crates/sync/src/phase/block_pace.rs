@@ -17,6 +17,8 @@ const ROLLED_DIVISOR: u64 = 8;
 pub(super) struct BlockPace {
     /// What each block took in the last two. The lesser counts, so that one stall of the disk changes nothing.
     each: [Duration; 2],
+    /// When the last of them ended.
+    ended_at: Duration,
     current: Option<TimedWrite>,
 }
 
@@ -39,6 +41,7 @@ impl BlockPace {
     pub(super) fn on_written(&mut self, is_written: impl Fn(u64) -> bool, now: Duration) {
         if let Some(write) = self.current.take_if(|write| is_written(write.number)) {
             self.each = [self.each[1], (now - write.began_at) / write.blocks];
+            self.ended_at = now;
         } else if let Some(write) = &mut self.current {
             write.began_at = now;
         }
@@ -47,6 +50,15 @@ impl BlockPace {
     /// How long a block takes.
     pub(super) fn each(&self) -> Duration {
         self.each[0].min(self.each[1])
+    }
+
+    /// Whether two writes in a row have just taken longer than the chain took for their blocks. The second may be under way.
+    pub(super) fn is_outrun(&self, root_interval: Duration, now: Duration) -> bool {
+        let so_far = self.current.as_ref().map(|write| (now - write.began_at) / write.blocks);
+        let [earlier, last] = self.each;
+        (so_far.is_some() || now < self.ended_at + root_interval)
+            && last > root_interval
+            && earlier.max(so_far.unwrap_or_default()) > root_interval
     }
 
     /// How many blocks a follower can make up for in good time by applying each by itself.
@@ -85,6 +97,17 @@ mod tests {
         let single = |times_ms: &[u64]| after_writes_of(times_ms).single_blocks(ms(1000));
         assert_eq!([single(&[250, 250]), single(&[1000, 1000]), single(&[3000, 3000])], [28, 4, 0]);
         assert_eq!([single(&[]), single(&[9000]), single(&[250, 9000])], [u64::MAX, u64::MAX, 28]);
+    }
+
+    #[test]
+    fn a_store_is_outrun_as_soon_as_a_second_write_is_slower_than_the_chain() {
+        let is_outrun = |pace: &BlockPace, now_ms| pace.is_outrun(ms(1000), ms(now_ms));
+        let mut pace = after_writes_of(&[250, 3000]);
+        assert!(!is_outrun(&pace, 4000), "one block may be large");
+        pace.on_write(3, 1, ms(4000));
+        assert_eq!([4900, 5100].map(|now_ms| is_outrun(&pace, now_ms)), [false, true]);
+        pace.on_written(|_| true, ms(5500));
+        assert_eq!([5600, 6600].map(|now_ms| is_outrun(&pace, now_ms)), [true, false]);
     }
 
     #[test]

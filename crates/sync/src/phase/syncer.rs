@@ -250,6 +250,11 @@ impl Syncer {
         matches!(self.mode, Mode::Committing { was_complete: true })
     }
 
+    /// Whether the store applies blocks more slowly than the chain makes them.
+    pub(crate) fn is_outrun(&self, now: Duration) -> bool {
+        self.pace.is_outrun(self.root_interval, now)
+    }
+
     /// Whether the store is complete at `header`, and no submitted block is waiting.
     pub(crate) fn is_at(&self, header: &TrustedHeader) -> bool {
         matches!(&self.mode, Mode::Complete(head) if head.hash() == header.hash())

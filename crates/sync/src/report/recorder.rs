@@ -147,8 +147,14 @@ impl Recorder {
         self.is_held_back = is_held_back;
     }
 
-    pub(crate) fn on_time_passed(&mut self, time: Duration, snap: Option<&SnapSync>) {
-        if self.is_held_back {
+    /// Notes a `time` in which `blocks_waited` for the writer, or did not.
+    pub(crate) fn on_time_passed(
+        &mut self,
+        time: Duration,
+        blocks_waited: bool,
+        snap: Option<&SnapSync>,
+    ) {
+        if self.is_held_back || blocks_waited {
             self.held_back += time;
         }
         if snap.is_some_and(|snap| snap.heal().pivot().is_some()) {

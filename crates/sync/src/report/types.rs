@@ -28,13 +28,15 @@ pub struct Report {
     pub is_state_arriving: bool,
     /// Whether a large block is, whole or in chunks.
     pub is_block_arriving: bool,
+    /// Whether the store applies blocks more slowly than the chain makes them.
+    pub is_outrun: bool,
     /// For how long every peer that holds roots has been in the middle of one reply, behind which its headers wait.
     pub headers_held_up: Duration,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
     pub checkpoints: u64,
-    /// Time for which requests were held back because checks, writes or checkpoints were behind.
+    /// Time for which requests or blocks were held back because checks, writes or checkpoints were behind.
     pub held_back: Duration,
     /// Proven lies, also of peers that have gone.
     pub lies: u64,
