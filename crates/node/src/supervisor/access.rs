@@ -171,6 +171,11 @@ impl Access {
         });
     }
 
+    /// Finds the older blocks that are kept for peers. `go_on` may wait.
+    pub fn load_old_blocks(&self, go_on: impl Fn() -> bool) {
+        self.run(|reader| reader.load_old_blocks(go_on).map(|()| None));
+    }
+
     /// Reads every file, to find rot in data that nobody asks for. `go_on` may wait.
     pub fn scrub(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {

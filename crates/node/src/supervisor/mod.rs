@@ -11,8 +11,8 @@
 //!
 //! 1. [`Supervisor::open`], every [`RETRY`] until it succeeds.
 //! 2. Side by side, for as long as [`Access::is_open`]: [`Supervisor::write`] or
-//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`] and then
-//!    [`Access::scrub`]; and any number of reads.
+//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`], then
+//!    [`Access::load_old_blocks`] and then [`Access::scrub`]; and any number of reads.
 //! 3. When all of those have returned, [`Supervisor::close`].
 //!
 //! [`Trust`] does the same for the other thing that a node keeps on disk: the validators that it

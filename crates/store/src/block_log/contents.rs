@@ -102,6 +102,8 @@ pub(super) struct Contents {
     pub waiting: BTreeSet<u64>,
     /// The least number whose checked block has changed since this was last taken.
     pub changed_from: Option<u64>,
+    /// The lowest number that any of its floors has declared.
+    lowest_floor: Option<u64>,
     checked: BTreeMap<u64, Entry>,
     unchecked: BTreeMap<u64, Entry>,
 }
@@ -159,7 +161,23 @@ impl Contents {
             self.changed_from = Some(0);
             self.checked.retain(|number, _| *number <= new.number || *number > old.number);
         }
+        if let Some(declared) = &ending.floor.declared {
+            self.lowest_floor = Some(declared.number.min(self.lowest_floor.unwrap_or(u64::MAX)));
+        }
         self.ending = ending;
+    }
+
+    /// Takes in the checked blocks of earlier records that are in these `files`, unless a later record has replaced
+    /// one, or a floor has fallen past it.
+    pub(super) fn add_older(&mut self, older: Self, files: &BTreeSet<u32>) {
+        for (number, entry) in older.checked {
+            if Some(number) <= self.lowest_floor
+                && entry.file().is_some_and(|it| files.contains(&it))
+            {
+                self.checked.entry(number).or_insert(entry);
+            }
+        }
+        self.changed_from = Some(0);
     }
 
     /// Takes all blocks after the number `base` to be waiting.

@@ -3,15 +3,15 @@
 //! Each append fills its last sector, so neither a bad sector nor a torn write costs the blocks of two.
 //! The last file ends in zeros, which are room set aside: a full disk can refuse a block, but not the next floor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::contents::{Contents, SavedBlock};
 use super::unless_full;
 use crate::error::unless_damaged;
 use crate::files::{
-    File, Folder, Found, HEADER_BYTES, Header, Location, LogPosition, Name, RecordKind, Records,
-    SECTOR_BYTES, Scanner, read_scattered, record_bytes,
+    FORMAT, File, Folder, Found, HEADER_BYTES, Header, Location, LogPosition, Name, RecordKind,
+    Records, SECTOR_BYTES, Scanner, read_scattered, record_bytes,
 };
 use crate::{Error, Result};
 
@@ -47,6 +47,8 @@ pub(super) struct Files {
     files: BTreeMap<u32, (u64, u64)>,
     /// The start and length of each sector that the device has failed to read in this opening.
     pub(super) unread: Vec<(LogPosition, usize)>,
+    /// Those that this opening has [left for later](super::older).
+    pub(super) older: BTreeSet<u32>,
     head: Option<Head>,
     with_floor: u32,
     /// After a failed sync nothing is known of the last file, until an opening has read it.
@@ -62,6 +64,7 @@ impl Files {
             sector_bytes: (budget_bytes / LEAST_SECTORS).clamp(1, SECTOR_BYTES as u64),
             files: BTreeMap::new(),
             unread: Vec::new(),
+            older: BTreeSet::new(),
             head: None,
             with_floor: 0,
             failure: None,
@@ -102,10 +105,15 @@ impl Files {
         self.unread.iter().any(|(start, _)| start.file == number)
     }
 
-    /// Reads all sound records, and makes ready to append after them.
-    pub(super) fn load(&mut self) -> Result<Contents> {
+    /// Reads the sound records of the files that have its `newest_bytes`, and makes ready to append after them.
+    pub(super) fn load(&mut self, newest_bytes: Option<u64>) -> Result<Contents> {
         let folder = self.folder.clone();
-        let numbers = folder.block_log_numbers()?;
+        let mut numbers = folder.block_log_numbers()?;
+        self.older.clear();
+        if let Some(bytes) = newest_bytes {
+            self.leave_older(&numbers, bytes)?;
+            numbers.retain(|number| !self.older.contains(number));
+        }
         let may_append =
             !folder.is_read_only() && !numbers.is_empty() && self.make_durable(&numbers)?;
         let (contents, end) = folder.read_until_sure(|| {
@@ -125,6 +133,27 @@ impl Files {
             self.head = Some(Head { room_end: file.size()?, file, end });
         }
         Ok(contents)
+    }
+
+    /// Only measures the files before the `newest_bytes`, unless an earlier release has written the last of them. The
+    /// header log may lack the headers of that release's blocks.
+    fn leave_older(&mut self, numbers: &[u32], newest_bytes: u64) -> Result<()> {
+        let mut later_bytes = 0;
+        for &number in numbers.iter().rev() {
+            let Some(file) = self.folder.open(Name::BlockLog(number))? else { continue };
+            let bytes = file.size()?;
+            if later_bytes >= newest_bytes {
+                let is_ours = |it: Header| it.format == FORMAT && it.salt == self.identity.salt;
+                if self.older.is_empty() && !Header::read(&self.folder, &file)?.is_some_and(is_ours)
+                {
+                    return Ok(());
+                }
+                self.files.insert(number, (bytes, self.identity.salt));
+                self.older.insert(number);
+            }
+            later_bytes += bytes;
+        }
+        Ok(())
     }
 
     /// Makes reads of these files show what the device has, after a kill or a failed sync. Returns false
@@ -274,6 +303,7 @@ impl Files {
     pub(super) fn remove(&mut self, number: u32) -> Result<()> {
         self.folder.remove(Name::BlockLog(number))?;
         self.files.remove(&number);
+        self.older.remove(&number);
         Ok(())
     }
 }

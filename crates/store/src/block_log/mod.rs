@@ -16,6 +16,7 @@ mod contents;
 mod files;
 mod format_10;
 mod notes;
+mod older;
 mod parts;
 mod vows;
 
@@ -96,8 +97,18 @@ impl BlockLog {
     /// Reads its files, for the store of `log`, which is known to have `declared` this header. Unless the
     /// folder is read-only it raises the floor that far, and returns false if the disk is too full for that.
     pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
+        self.load_for(log, declared, None)
+    }
+
+    /// The same, but if the store is complete at a `head`, the [older] files may be left for [`Self::load_older`].
+    pub(crate) fn load_for(
+        &self,
+        log: &Log,
+        declared: Option<&TrustedHeader>,
+        head: Option<&TrustedHeader>,
+    ) -> Result<bool> {
         self.change(|state| {
-            state.contents = state.files.load()?;
+            state.contents = state.load_contents(head)?;
             state.notes = state.contents.ending.notes.clone();
             state.source_notes = state.contents.ending.source_notes.clone();
             state.vows = Vows::read(&self.folder)?;
@@ -506,7 +517,9 @@ impl State {
             let with_blocks = self.contents.files();
             let saves_blocks = floor.declared.as_ref().is_some_and(TrustedHeader::is_signed);
             let may_have_blocks = |number: &u32| {
-                with_blocks.contains(number) || (saves_blocks && self.files.may_have_more(*number))
+                with_blocks.contains(number)
+                    || self.files.older.contains(number)
+                    || (saves_blocks && self.files.may_have_more(*number))
             };
             let files = self.files.sizes().map(|(number, _)| number);
             leaving.extend(files.filter(|number| !may_have_blocks(number)));

@@ -510,8 +510,13 @@ impl Log {
             }
         }
         let files = files.into_iter().map(|(number, file)| (number, Arc::new(file) as _));
+        self.with_files(files.collect())
+    }
+
+    /// A log for reading these `files`, which has no deltas in memory yet.
+    pub(crate) fn with_files(&self, files: BTreeMap<u32, Arc<dyn File>>) -> Self {
         let start = LogPosition::default();
         let note = Note::new(start, None);
-        Self::new(self.folder.clone(), Box::new(()), files.collect(), self.header(start), note)
+        Self::new(self.folder.clone(), Box::new(()), files, self.header(start), note)
     }
 }

@@ -44,6 +44,11 @@ impl Log {
         self.prefetch_runs(records.filter(|record| !self.deltas().has(*record)), BLOCK_BYTES);
     }
 
+    /// The same for records that are all about to be read, and lie close together.
+    pub(crate) fn prefetch_in_order(&self, records: impl Iterator<Item = Location>) {
+        self.prefetch_runs(records, GAP_BYTES);
+    }
+
     fn prefetch_runs(&self, records: impl Iterator<Item = Location>, gap_bytes: u64) {
         for (number, bytes) in runs(records, gap_bytes) {
             let Some(file) = self.file(number) else { continue };

@@ -24,11 +24,20 @@ const BULK_TAIL_SNAPSHOTS: u64 = 96;
 /// own size in garbage is enough.
 const TAIL_GARBAGE_SNAPSHOTS: u64 = 6;
 
+/// A store that follows the chain also keeps its tail within this, or the size of its snapshot if that is more. A start
+/// after a crash reads both, and a cloud volume reads this much in two seconds.
+const SHORT_TAIL_BYTES: u64 = 256 << 20;
+
+/// For that it begins a snapshot at most once in so many blocks, or on a heavy chain it would write little else.
+const SHORT_TAIL_BLOCKS: u64 = 32;
+
 /// The last snapshot, and the next one while it is written.
 pub(super) struct SnapshotSchedule {
     last: Snapshot,
     /// What [`next_snapshot_bytes`] was when that was written.
     expected_bytes: u64,
+    /// The number of the head when one was last begun in this opening.
+    begun_at: u64,
     draft: Option<SnapshotDraft>,
     /// Whether an opening would meet damage in the last or in its tail.
     is_damaged: bool,
@@ -36,7 +45,7 @@ pub(super) struct SnapshotSchedule {
 
 impl SnapshotSchedule {
     pub(super) fn new(last: Snapshot) -> Self {
-        Self { last, expected_bytes: last.bytes, draft: None, is_damaged: false }
+        Self { last, expected_bytes: last.bytes, begun_at: 0, draft: None, is_damaged: false }
     }
 
     /// The first file of the tail.
@@ -84,8 +93,15 @@ impl SnapshotSchedule {
         self.draft.is_some()
             || lacks_deletions
             || has_shrunk
+            || self.delays_start(writer)
             || self.tail_bytes(writer) > tail_snapshots * self.last.bytes + 4 * file_bytes
             || garbage_bytes > garbage_snapshots * self.last.bytes + file_bytes / 2
+    }
+
+    fn delays_start(&self, writer: &Writer) -> bool {
+        let head = writer.meta().position.head();
+        head.is_some_and(|head| head.number.abs_diff(self.begun_at) >= SHORT_TAIL_BLOCKS)
+            && self.tail_bytes(writer) > SHORT_TAIL_BYTES.max(self.last.bytes)
     }
 
     /// Whether a new one would shorten the next opening by enough to be written at a clean stop.
@@ -108,6 +124,7 @@ impl SnapshotSchedule {
     /// Begins the next snapshot, in place of any that is being written.
     pub(super) fn begin(&mut self, writer: &mut Writer) -> Result<()> {
         self.draft = None;
+        self.begun_at = writer.meta().position.head().map_or(0, |head| head.number);
         self.draft = Some(SnapshotDraft::begin(writer)?);
         Ok(())
     }

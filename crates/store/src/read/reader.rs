@@ -327,6 +327,12 @@ impl Reader {
         OldBlocks::new(&self.shared, &self.published)
     }
 
+    /// Adds to those all but the newest 48 MiB, which an opening leaves unread. It goes at sixteen times the pace of
+    /// [`Self::scrub`], and gives up if `go_on` returns false.
+    pub fn load_old_blocks(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        self.shared.blocks.load_older(&go_on)
+    }
+
     /// Reads every page and code of every root, so that damage is found before they are needed.
     /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
     pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {

@@ -7,17 +7,16 @@ use alloy_primitives::{B256, keccak256};
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Account, EMPTY_ROOT, Tree};
 
-use super::debts::list_debts;
+use super::debts::{Listing, list_page};
 use crate::codec::require;
 use crate::debts::Debts;
-use crate::index::{IndexedPage, Walk, hashes_match};
+use crate::files::Log;
+use crate::index::{IndexedPage, hashes_match};
 use crate::pages::{Page, RawPage, Section, hash_leaves, page_hashes};
+use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::Writer;
 use crate::{Error, Result};
-
-/// The share of an audit's time that goes to rehashing pages, for its progress.
-const PAGES_SHARE: f64 = 0.8;
 
 /// The state that an audit has checked.
 #[derive(Clone, Debug)]
@@ -37,31 +36,28 @@ pub(crate) fn audit(
     progress: &dyn Fn(f64),
 ) -> Result<Audit> {
     let shared = writer.shared();
-    let mut walk = Walk::all();
     let mut done_bytes = 0;
     let mut audit = Audit { header, accounts: 0, slots: 0 };
-    while !walk.is_done() {
-        let check = |page: &IndexedPage, raw: Result<RawPage>| Ok((*page, check_page(page, raw?)?));
-        for (page, Contents { leaves, inline_slots, .. }) in shared.map_pages(&mut walk, check)? {
-            match page.tree {
-                Tree::Accounts => audit.accounts += leaves,
-                Tree::Storage(_) => audit.slots += leaves,
+    let mut listing = Listing::default();
+    let take = |some: Vec<Audited>| {
+        for audited in some {
+            audit.accounts += audited.accounts;
+            audit.slots += audited.slots;
+            done_bytes += audited.stored_bytes;
+            listing.owners.extend(audited.listing.owners);
+            if listing.debts.is_empty() {
+                listing.debts = audited.listing.debts;
             }
-            audit.slots += inline_slots;
-            done_bytes += page.stored.bytes();
         }
-        progress(PAGES_SHARE * done_bytes as f64 / writer.space().live_bytes().max(1) as f64);
-    }
+        progress(done_bytes as f64 / writer.space().live_bytes().max(done_bytes).max(1) as f64);
+        true
+    };
+    shared.map_in_order(|log, live| audit_one(shared, log, live), take)?;
+    listing.owners.sort_unstable();
     let index = shared.index.read();
     if !hashes_match(&index)? || index.root_hash(Tree::Accounts) != audit.header.root {
         return Err(Error::Damaged("its pages do not have the root of its header".into()));
     }
-    for hash in shared.code_hashes() {
-        if shared.code(&hash)?.is_none_or(|code| keccak256(code) != hash) {
-            return Err(Error::Damaged(format!("the code with the hash {hash} has another hash")));
-        }
-    }
-    let listing = list_debts(shared, B256::ZERO, &Debts::default(), &|| true)?;
     let is_known = |account: &B256| {
         [&listing.owners, &writer.meta().orphans]
             .iter()
@@ -78,6 +74,38 @@ pub(crate) fn audit(
     }
     progress(1.0);
     Ok(audit)
+}
+
+/// What an audit has found in one page or code.
+#[derive(Default)]
+struct Audited {
+    accounts: u64,
+    slots: u64,
+    stored_bytes: u64,
+    listing: Listing,
+}
+
+fn audit_one(shared: &Shared, log: &Log, live: &Live) -> Result<Audited> {
+    let stored_bytes = live.locations().map(|record| record.bytes()).sum();
+    let mut audited = Audited { stored_bytes, ..Audited::default() };
+    match live {
+        Live::Page(indexed) => {
+            let page = rehash_page(indexed, RawPage::read(log, indexed)?)?;
+            let Contents { leaves, inline_slots, .. } = Contents::of(&page)?;
+            audited.slots = inline_slots;
+            if indexed.tree == Tree::Accounts {
+                audited.accounts = leaves;
+                audited.listing = list_page(&shared.index.read(), &page, &Debts::default())?;
+            } else {
+                audited.slots += leaves;
+            }
+        }
+        Live::Code(hash, at) if keccak256(log.read_code(hash, *at)?) != *hash => {
+            return Err(Error::Damaged(format!("the code with the hash {hash} has another hash")));
+        }
+        Live::Code(..) | Live::Held(_) => {}
+    }
+    Ok(audited)
 }
 
 /// How much a page has in it.
@@ -109,6 +137,10 @@ impl Contents {
 
 /// Checks that a page decodes, and that its leaves have every hash that is kept of them.
 pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
+    Contents::of(&rehash_page(indexed, raw)?)
+}
+
+fn rehash_page(indexed: &IndexedPage, raw: RawPage) -> Result<Page> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
     let small = page.forget_hashes();
@@ -117,7 +149,7 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
         // Those hashes are right, and spare hashing the leaves a second time.
         page.learn(small);
         if page_hashes(&[Section::whole(&page)])[0].node == node {
-            return Contents::of(&page);
+            return Ok(page);
         }
     }
     Err(Error::Damaged(match tree {
@@ -130,9 +162,9 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
 
 /// Rehashes every page of a store that need not be complete. Returns false if `go_on` has ended that.
 pub(crate) fn check_pages(shared: &Shared, go_on: &dyn Fn() -> bool) -> Result<bool> {
-    let mut walk = Walk::all();
-    while !walk.is_done() && go_on() {
-        shared.map_pages(&mut walk, |page, raw| check_page(page, raw?).map(drop))?;
-    }
-    Ok(walk.is_done())
+    let check = |log: &Log, live: &Live| match live {
+        Live::Page(page) => check_page(page, RawPage::read(log, page)?).map(drop),
+        _ => Ok(()),
+    };
+    Ok(go_on() && shared.map_in_order(check, |_| go_on())?)
 }

@@ -7,6 +7,7 @@
 //! Both read past the page cache. What the device has lost is written back, from parity or else from the cache.
 
 mod extent;
+mod in_order;
 mod kept_base;
 mod outside;
 mod parity;

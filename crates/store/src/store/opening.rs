@@ -35,7 +35,8 @@ impl Store {
             has_unmarked_writes,
         } = recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
-        writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
+        let position = &writer.meta().position;
+        writer.shared().blocks.load_for(&writer.shared().log, position.base(), position.head())?;
         let mut earlier = Vec::new();
         if !writer.options().read_only {
             writer.shared().proofs.measure(&folder);

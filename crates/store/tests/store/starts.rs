@@ -4,12 +4,13 @@ use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 
 use alloy_primitives::{B256, Bytes};
+use larkspur_chain::Block;
 use larkspur_simfs::{SectorHarm, SimFs};
 use larkspur_store::{Error, Options, Result, Store};
-use larkspur_trie::Proven;
+use larkspur_trie::{EMPTY_CODE, Proven};
 
 use crate::crashes::is_log;
-use crate::layout::{change, commit, key};
+use crate::layout::{change, commit, commit_block, key, with_code};
 
 const MIB: u64 = 1 << 20;
 
@@ -106,4 +107,27 @@ fn the_scrub_of_an_aged_store_takes_a_few_reads_between_pauses_and_not_one_for_e
     pause();
     assert!(rounds.borrow().iter().all(|reads| *reads <= 33), "{rounds:?}");
     assert!(rounds.borrow().iter().sum::<u64>() < 50, "{rounds:?}");
+}
+
+#[test]
+fn an_opening_replays_at_most_256_mib_of_a_follower_with_a_large_index() {
+    let disk = SimFs::default();
+    let options = Options { page_bytes: 100, retained_roots: 1, ..Options::default() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let mut keys = Vec::from_iter((0..300_000).map(key));
+    keys.sort();
+    let mut import = store.import();
+    keys.iter().for_each(|key| import.slot(B256::ZERO, *key, &[1; 32]).unwrap());
+    import.account(B256::ZERO, 0, Default::default(), EMPTY_CODE).unwrap();
+    import.finish().unwrap();
+    let index_bytes = store.reader().sizes().unwrap().index;
+    assert!(32 * index_bytes > 380 * MIB, "{index_bytes}");
+    for number in 1..=90u32 {
+        let code = Bytes::from(number.to_be_bytes().repeat(1 << 20));
+        let accounts = vec![with_code(key(number.into()), &code)];
+        commit_block(&mut store, Block { accounts, codes: vec![code] });
+    }
+    drop(store);
+    let (_, bytes) = read_bytes(&disk, || disk.open_store(options).unwrap());
+    assert!(bytes < 256 * MIB + 2 * index_bytes, "{bytes}");
 }
