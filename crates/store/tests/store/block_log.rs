@@ -508,8 +508,8 @@ fn of_more_handovers_than_should_be_in_memory_an_opening_reads_the_newest() {
 #[test]
 fn an_opening_reads_only_the_newest_of_many_old_blocks_and_the_rest_are_found_later() {
     let mut chain = Chain(Vec::new());
-    for number in 0..=121 {
-        let block = vec![number as u8; 1 << 20];
+    for number in 0..=1_901 {
+        let block = vec![number as u8; 64 << 10];
         let parent = chain.0.last().map(|(parent, _)| parent.hash()).unwrap_or_default();
         let header = Header { number, parent, root: EMPTY_ROOT, ..Header::default() };
         let header = header.with_block(&block);
@@ -520,19 +520,19 @@ fn an_opening_reads_only_the_newest_of_many_old_blocks_and_the_rest_are_found_la
     let disk = SimFs::default();
     let roomy = Options { slack_bytes: 1 << 30, ..Options::default() };
     let mut store = disk.open_store(roomy).unwrap();
-    (0..120).for_each(|number| chain.follow(&mut store, number).unwrap());
+    (0..1_900).for_each(|number| chain.follow(&mut store, number).unwrap());
     drop(store);
 
     let before = disk.traffic().read_bytes;
     let store = disk.open_store(Options::default()).unwrap();
     assert!(disk.traffic().read_bytes - before < 70 << 20);
-    let (reader, child) = (store.reader(), chain.header(120));
-    assert!(reader.old_blocks().before(&child).start > 50);
+    let (reader, child) = (store.reader(), chain.header(1_900));
+    assert!(reader.old_blocks().before(&child).start > 900);
     // This begins a file, and the oldest makes way for it.
-    reader.save_blocks(&chain.blocks([121])).unwrap();
+    reader.save_blocks(&chain.blocks([1_901])).unwrap();
     reader.load_old_blocks(|| true).unwrap();
     let kept = reader.old_blocks().before(&child);
-    assert!((1..40).contains(&kept.start), "{kept:?}");
+    assert!((1..600).contains(&kept.start), "{kept:?}");
     for number in kept {
         assert!(reader.old_blocks().read(number, &child) == chain.blocks([number]).pop());
     }

@@ -114,7 +114,7 @@ fn an_opening_replays_at_most_256_mib_of_a_follower_with_a_large_index() {
     let disk = SimFs::default();
     let options = Options { page_bytes: 100, retained_roots: 1, ..Options::default() };
     let mut store = disk.open_store(options.clone()).unwrap();
-    let mut keys = Vec::from_iter((0..300_000).map(key));
+    let mut keys = Vec::from_iter((0..400_000).map(key));
     keys.sort();
     let mut import = store.import();
     keys.iter().for_each(|key| import.slot(B256::ZERO, *key, &[1; 32]).unwrap());
