@@ -17,7 +17,7 @@ const MAX_SLICES: usize = 512;
 const SAME_TIME: Duration = Duration::from_millis(1);
 
 /// No round trip through a modem is this short.
-const NEAR_RTT: Duration = Duration::from_millis(1);
+pub const NEAR_RTT: Duration = Duration::from_millis(1);
 
 /// Part of a slice that has taken this long shows a queue as well as all of it would.
 const LONG_DELAY: Duration = Duration::from_millis(250);

@@ -25,7 +25,7 @@ mod underway;
 
 pub use class::Class;
 pub use fair::{FairQueue, MAX_REQUEST_BYTES, Turn};
-pub use flight::Ack;
+pub use flight::{Ack, NEAR_RTT};
 pub use pacer::Pacer;
 pub use requests::{RequestTurn, Requests, Service};
 pub use room::{Room, Unsent};

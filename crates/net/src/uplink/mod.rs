@@ -155,6 +155,7 @@ impl Sink {
         host: Host,
         traffic: Arc<Traffic>,
     ) -> Self {
+        tcp::choose_congestion_control(half.as_ref());
         let acks = AckReader::new(half.as_ref());
         let half = Arc::new(half);
         let socket = Socket {

@@ -1,4 +1,4 @@
-//! Asks the kernel how far the bytes of a socket have got, and tells it how many to hold.
+//! Asks the kernel how far the bytes of a socket have got, and tells it how many to hold and how fast to send them.
 
 use std::time::Duration;
 
@@ -36,6 +36,38 @@ fn limit_unsent(stream: &TcpStream, bytes: u32) {
 
 #[cfg(not(target_os = "linux"))]
 fn limit_unsent(_: &TcpStream, _: u32) {}
+
+/// Has a far connection send by BBR. Reno and CUBIC take every lost packet for a full link, so at 200 ms and 1% loss
+/// they carry a 25th as much. A near connection gains nothing, and BBR's pacing would cost it processor time.
+/// Any other congestion control is the operator's choice, and stays (journal/bbr-on-far-paths.md).
+#[cfg(target_os = "linux")]
+pub(super) fn choose_congestion_control(stream: &TcpStream) {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+
+    let socket = socket2::SockRef::from(stream);
+    let Some(info) = info(stream) else { return };
+    if needs_bbr(info.min_rtt, &socket.tcp_congestion().unwrap_or_default())
+        && let Err(error) = socket.set_tcp_congestion(b"bbr")
+    {
+        WARNING.call_once(|| {
+            tracing::warn!(
+                %error,
+                "this machine does not allow BBR, so far peers get little from this node if their path loses \
+                 packets. Run `modprobe tcp_bbr` as root"
+            );
+        });
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn choose_congestion_control(_: &TcpStream) {}
+
+/// The kernel pads the name of the `present` congestion control with zeros.
+#[cfg(target_os = "linux")]
+fn needs_bbr(round_trip: Duration, present: &[u8]) -> bool {
+    let name = present.split(|byte| *byte == 0).next();
+    round_trip > larkspur_queue::NEAR_RTT && matches!(name, Some(b"reno" | b"cubic"))
+}
 
 /// The part of Linux's `tcp_info` that we use.
 struct Info {
@@ -96,4 +128,20 @@ fn info(stream: &TcpStream) -> Option<Info> {
 #[cfg(not(target_os = "linux"))]
 fn info(_: &TcpStream) -> Option<Info> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_far_connection_under_reno_or_cubic_is_given_bbr() {
+        let (near, far) = (Duration::from_micros(300), Duration::from_millis(20));
+        for present in [&b"reno"[..], b"cubic\0\0\0\0\0\0\0\0\0\0\0"] {
+            assert!(needs_bbr(far, present) && !needs_bbr(near, present));
+        }
+        for present in [&b"bbr\0"[..], b"bbr2\0", b"dctcp\0", b""] {
+            assert!(!needs_bbr(far, present));
+        }
+    }
 }
