@@ -191,6 +191,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [From page to frame in one pass saves a server a sixth, and not a half](serving-in-one-pass.md)
 - [A follower's messages cost it wake-ups, and there are now fewer](the-cost-of-messages.md)
 - [Far connections use BBR, and near ones do not](bbr-on-far-paths.md)
+- [A range's values are compressed while both nodes have the time](compressing-values.md)
 
 ### On many machines
 

@@ -114,9 +114,11 @@ impl NetworkHandle {
     /// A message of a protocol that the peer does not speak is dropped. A peer that lets its
     /// [`unsent`](Self::unsent) bytes pass 16 MiB is disconnected.
     pub fn send(&self, peer: PeerId, raw: Raw) {
-        if let Some(handle) = self.hub.handle(peer) {
-            handle.send(raw);
+        let Some(handle) = self.hub.handle(peer) else { return };
+        if let Some(notice) = handle.compression.notice_before(&raw, self.has_spare_cpu()) {
+            handle.send(notice);
         }
+        handle.send(raw);
     }
 
     /// [Sends](Self::send) `answer` to the `request` that came under `id` and in `encoding`. A server
@@ -131,7 +133,7 @@ impl NetworkHandle {
         id: u64,
         encoding: Encoding,
         request: &Request,
-        answer: Answer,
+        mut answer: Answer,
         ask_again: impl Fn(Refill) + Send + Sync + 'static,
     ) {
         let Some(handle) = self.hub.handle(peer) else { return };
@@ -146,6 +148,12 @@ impl NetworkHandle {
         }
         let is_large =
             request.may_have_large_answer(encoding) && answer.bytes() > self.hub.max_answer_bytes();
+        if encoding == Encoding::Packed
+            && handle.compression.is_wanted_by_peer()
+            && self.has_spare_cpu()
+        {
+            answer = answer.compressed();
+        }
         let answer = answer.into_outgoing(id, encoding);
         if is_large {
             handle.send_large_answer(class, answer, id, encoding, Box::new(ask_again));
@@ -244,6 +252,16 @@ impl NetworkHandle {
     /// download over more of them. It gives up fast peers, so lift it when they are needed.
     pub fn set_peer_quota(&self, quota_bytes: Option<u64>) {
         self.hub.note(|manager, _| manager.set_peer_quota(quota_bytes));
+    }
+
+    /// Says whether the node has processor time to spare, which at first it has not. Only then does it ask for
+    /// compressed ranges, and compress them for peers that ask.
+    pub fn set_has_spare_cpu(&self, has_spare_cpu: bool) {
+        self.hub.has_spare_cpu.store(has_spare_cpu, Ordering::Relaxed);
+    }
+
+    fn has_spare_cpu(&self) -> bool {
+        self.hub.has_spare_cpu.load(Ordering::Relaxed)
     }
 
     /// Says that the node has a complete root, but an old one. While it needs peers, it then swaps them as

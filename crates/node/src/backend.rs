@@ -193,6 +193,9 @@ pub trait Backend: Send + Sync {
     /// Tells it how many bytes to take from one peer before it turns to another, if any will do.
     fn set_peer_quota(&self, _quota_bytes: Option<u64>) {}
 
+    /// Tells it whether it has processor time to spare, with which it can send and fetch fewer bytes.
+    fn set_has_spare_cpu(&self, _has_spare_cpu: bool) {}
+
     /// Tells it that a read of its store failed, so that damage is repaired.
     fn read_failed(&self, _error: &larkspur_store::Error) {}
 }

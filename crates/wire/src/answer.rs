@@ -125,6 +125,16 @@ impl Answer {
         }
     }
 
+    /// The same, with the slots' values compressed if they shrink. It is only for a peer that has
+    /// [asked for that](crate::Gossip::Compress).
+    pub fn compressed(self) -> Self {
+        let mut answer = self.packed();
+        if let Self::Packed(range) = &mut answer {
+            range.leaves.compress_values();
+        }
+        answer
+    }
+
     /// What its receiver will decode. For a packed range that is as much work as packing it was.
     pub fn response(&self) -> Cow<'_, Response> {
         match self {

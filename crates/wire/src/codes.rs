@@ -1,16 +1,14 @@
 //! Code as lark/1 has it: all of a reply's in one Zstandard frame.
 //!
-//! Code is the only part of a state that is not random, and contracts have much in common, so they
-//! shrink more together than apart. A reply states its unpacked size, and is given no more room.
+//! Contracts have much in common, so they shrink more together than apart.
+//! A reply states its unpacked size, and is given no more room.
 
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
 
+use crate::compression::{compress, decompress};
 use crate::reader::Reader;
 use crate::{MAX_ITEMS, Malformed};
-
-/// At this level compressing a byte costs a server about what it does to serve a byte of a range.
-const LEVEL: i32 = 1;
 
 /// Appends the size of the codes' RLP, and that RLP compressed. No codes are an empty string.
 pub(crate) fn put(codes: &[Bytes], out: &mut Vec<u8>) {
@@ -19,7 +17,7 @@ pub(crate) fn put(codes: &[Bytes], out: &mut Vec<u8>) {
     plain.len().encode(out);
     let mut compressed = Vec::new();
     if !plain.is_empty() {
-        compressed = zstd::bulk::compress(&plain, LEVEL).expect("any bytes can be compressed");
+        compressed = compress(&plain);
     }
     compressed.as_slice().encode(out);
 }
@@ -32,10 +30,7 @@ pub(crate) fn read(fields: &mut Reader) -> Result<Vec<Bytes>, Malformed> {
     if compressed.len() > most_compressed_bytes(size) {
         return Err(Malformed);
     }
-    let plain = Bytes::from(zstd::bulk::decompress(compressed, size).map_err(|_| Malformed)?);
-    if plain.len() != size {
-        return Err(Malformed);
-    }
+    let plain = Bytes::from(decompress(compressed, size)?);
     Reader::new(&plain).all(MAX_ITEMS, |codes| Ok(plain.slice_ref(codes.string()?)))
 }
 

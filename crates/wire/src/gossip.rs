@@ -45,6 +45,8 @@ pub enum Gossip {
     /// The numbers of the roots that the sender has whole and checked, and serves only by hash. It replaces the one
     /// before. Even without any it says that the sender answers by hash, and `GetOutlines`. Only lark/2 carries it.
     Stored(Option<RangeInclusive<u64>>),
+    /// Whether the sender wants the values of its ranges compressed from now on. Only lark/3 carries it.
+    Compress(bool),
 }
 
 impl Gossip {
@@ -69,6 +71,7 @@ impl Gossip {
             Self::Stored(roots) => {
                 Raw::build(Code::Stored, 0, |out| put_numbers(roots.as_ref(), out))
             }
+            Self::Compress(wants) => Raw::build(Code::Compress, 0, |out| wants.encode(out)),
             Self::Have(have) => Raw::build(Code::Have, 0, |out| have.put(out)),
             Self::HaveChunks(blocks) => Raw::build(Code::HaveChunks, 0, |out| {
                 for (number, indices) in blocks {
@@ -85,6 +88,13 @@ impl Gossip {
         fields.item().ok()
     }
 
+    /// The wish in `raw`, if that is a [`Self::Compress`]. No other message is decoded.
+    pub fn compress_in(raw: &Raw) -> Option<bool> {
+        let (Code::Compress, mut fields) = raw.open().ok()? else { return None };
+        let wants = fields.item().ok()?;
+        fields.finish(wants).ok()
+    }
+
     /// Decodes a message of [`Class::Gossip`](crate::Class::Gossip).
     pub fn decode(raw: &Raw) -> Result<Self, Malformed> {
         let (code, mut fields) = raw.open()?;
@@ -98,6 +108,7 @@ impl Gossip {
             },
             Code::Clock => Self::Clock { unix_ms: fields.item()? },
             Code::Stored => Self::Stored(numbers(fields.list()?)?),
+            Code::Compress => Self::Compress(fields.item()?),
             Code::Have => Self::Have(Have::read(&mut fields)?),
             Code::HaveChunks => Self::HaveChunks(
                 fields.take(MAX_CHUNKED_BLOCKS, |it| Ok((it.item()?, it.item()?)))?,

@@ -178,6 +178,7 @@ pub(crate) enum Code {
     Have,
     Clock,
     Stored,
+    Compress,
 }
 
 /// The messages of snap, each with its code. Those from 8 on are snap/2's.
@@ -224,6 +225,7 @@ const LARK: &[(u8, Code)] = &[
     (29, Code::Request(Subject::Outlines)),
     (40, Code::Request(Subject::Ancestors)),
     (41, Code::Response(Subject::Ancestors)),
+    (48, Code::Compress),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -248,7 +250,8 @@ impl Raw {
                 | Code::HaveChunks
                 | Code::Have
                 | Code::Clock
-                | Code::Stored,
+                | Code::Stored
+                | Code::Compress,
                 _,
             ) => Class::Gossip,
         })
@@ -300,6 +303,13 @@ impl Raw {
                 | Chunks
                 | Ancestors
         )
+    }
+
+    /// Whether it is a request that is answered by a packed range.
+    pub fn asks_for_packed_range(&self) -> bool {
+        use Subject::{Accounts, Piece, Storage, Trees};
+        let Ok((Code::Request(subject), _)) = self.open() else { return false };
+        matches!(subject, Accounts(Encoding::Packed) | Storage(Encoding::Packed) | Piece | Trees)
     }
 
     /// Whether it announces headers.

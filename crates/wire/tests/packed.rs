@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_rlp::{Encodable, Header, PayloadView};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_trie::{Account, Leaves};
-use larkspur_wire::{Encoding, Inline, MAX_MESSAGE_BYTES, Malformed, Raw, Response};
+use larkspur_wire::{Answer, Encoding, Inline, MAX_MESSAGE_BYTES, Malformed, Raw, Response};
 use proptest::prelude::*;
 
 /// The places of these fields in an Accounts or a Storage message.
@@ -152,6 +152,81 @@ fn compressed_code_cannot_be_padded() {
     assert!(with_skipped(1).is_ok() && with_skipped(100).is_err());
 }
 
+/// The same as [`packed`], for a peer that wants its values compressed.
+fn compressed(response: &Response) -> Raw {
+    let raw = Answer::from(response.clone()).compressed().encode(1, Encoding::Packed);
+    assert!(Response::decode(&raw).as_ref() == Ok(response));
+    raw
+}
+
+/// One tree of 2,000 slots, which have so many different values of 32 bytes.
+fn tree_with_values(different: u64) -> Response {
+    let values = (0..different).cycle().map(|number| slot_key(number).0);
+    let slots = sorted_keys(2000..4000).into_iter().zip(values).collect();
+    Response::StorageRanges { slots, counts: vec![2000], proof: vec![] }
+}
+
+#[test]
+fn values_that_repeat_are_sent_once_and_the_stated_size_stays() {
+    let inline = contracts(&[slot_key(0); 2], &[Inline { account: 1, slots: 1000 }]);
+    for (response, saved_bytes) in [(tree_with_values(20), 1950 * 32), (inline, 900)] {
+        let (plain, compressed) = (packed(&response), compressed(&response));
+        assert!(compressed.payload.len() + saved_bytes < plain.payload.len());
+        assert_eq!(compressed.unpacked_bytes(), plain.unpacked_bytes());
+    }
+}
+
+#[test]
+fn values_that_do_not_shrink_are_sent_as_they_are() {
+    for response in [tree_with_values(2000), storage(&sorted_keys(0..3), 1), storage(&[], 0)] {
+        assert_eq!(compressed(&response), packed(&response));
+    }
+}
+
+#[test]
+fn compressed_values_must_unpack_to_what_the_size_and_the_lengths_say() {
+    let raw = compressed(&storage(&sorted_keys(0..1000), 1));
+    let frame = |count| Bytes::from(zstd::bulk::compress(&vec![1; count], 1).unwrap());
+    let with_frames = |frames: Vec<Bytes>| with_field(&raw, VALUES, frames);
+    assert_eq!(with_frames(vec![frame(1000)]), raw);
+    let wrong = [
+        with_frames(vec![]),
+        with_frames(vec![Bytes::new()]),
+        with_frames(vec![frame(999)]),
+        with_frames(vec![frame(1001)]),
+        with_frames(vec![frame(4 * MAX_MESSAGE_BYTES)]),
+        with_frames(vec![frame(1000), frame(0)]),
+        with_field(&with_frames(vec![frame(1001)]), SIZE, 1000 * 33 + 1usize),
+        with_field(&raw, SIZE, 1000 * 32 - 1usize),
+    ];
+    for (index, raw) in wrong.iter().enumerate() {
+        assert_eq!(Response::decode(raw), Err(Malformed), "{index}");
+    }
+}
+
+#[test]
+fn compressed_values_cannot_be_padded_to_the_length_of_plain_ones() {
+    let raw = compressed(&storage(&sorted_keys(0..256), 1));
+    let frame = zstd::bulk::compress(&[1; 256], 1).unwrap();
+    let padded_to = |bytes: usize| {
+        let count = bytes - 8 - frame.len();
+        let skippable_head = [0x50, 0x2a, 0x4d, 0x18, count as u8, 0, 0, 0];
+        let frames = [&skippable_head[..], &vec![0; count], &frame].concat();
+        Response::decode(&with_field(&raw, VALUES, vec![Bytes::from(frames)]))
+    };
+    assert!(padded_to(255).is_ok() && padded_to(256).is_err());
+}
+
+#[test]
+fn a_frame_that_asks_for_a_huge_window_is_unpacked_without_one() {
+    let response = storage(&sorted_keys(0..1000), 1);
+    // No stated size, a window of 2 GiB, and a last block that repeats the byte 1 a thousand times.
+    let frame = Bytes::from_static(&[0x28, 0xb5, 0x2f, 0xfd, 0, 21 << 3, 0x43, 0x1f, 0, 1]);
+    let raw = with_field(&compressed(&response), VALUES, vec![frame]);
+    // A decoder that kept a window of its own would refuse any of over 128 MiB.
+    assert_eq!(Response::decode(&raw), Ok(response));
+}
+
 #[test]
 fn inline_storage_must_add_up() {
     let inline = [0, 1].map(|account| Inline { account, slots: 1 });
@@ -212,6 +287,19 @@ fn a_value_that_is_no_account_or_slot_makes_a_malformed_message() {
 }
 
 proptest! {
+    #[test]
+    fn whichever_bytes_of_a_compressed_range_change_no_more_is_unpacked_than_was_stated(
+        edits: [(prop::sample::Index, u8); 2],
+    ) {
+        let raw = compressed(&storage(&sorted_keys(0..1), 300));
+        let mut payload = raw.payload.to_vec();
+        for (at, byte) in edits {
+            *at.get_mut(&mut payload) = byte;
+        }
+        let raw = Raw { payload: payload.into(), ..raw };
+        prop_assert!(Response::decode(&raw).map_or(0, |it| it.bytes()) <= raw.unpacked_bytes());
+    }
+
     #[test]
     fn whatever_the_bits_say_no_more_is_unpacked_than_was_stated(bits: Vec<u8>) {
         let range = contracts(&[slot_key(0); 2], &[Inline { account: 1, slots: 2 }]);

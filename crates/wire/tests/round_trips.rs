@@ -163,6 +163,7 @@ fn gossip() -> impl Strategy<Value = Gossip> {
     let numbers = || option::of(any::<[u64; 2]>().prop_map(|[a, b]| a.min(b)..=a.max(b)));
     prop_oneof![
         any::<u64>().prop_map(|network| Gossip::Status { network }),
+        any::<bool>().prop_map(Gossip::Compress),
         any::<u64>().prop_map(|unix_ms| Gossip::Clock { unix_ms }),
         any::<(bool, Option<u64>, [u8; 32])>().prop_map(|(is_joining, pivot, key)| {
             let part = Part::code(&key.into());

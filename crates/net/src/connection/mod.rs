@@ -209,6 +209,7 @@ async fn read(
         .map_err(|_| ConnectionError::Overdrawn)?;
         match (raw, records) {
             (Some(raw), _) if is_eth => answer_eth(hub, &raw, handle)?,
+            (Some(raw), _) if handle.compression.take_notice(&raw) => drop(memory),
             (Some(raw), _) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit: permit.keeping(reservation) });

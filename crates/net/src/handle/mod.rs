@@ -1,5 +1,6 @@
 //! The part of a connection that other threads see: who the peer is, and a way to send to it.
 
+mod compression;
 mod large_answer;
 mod open_requests;
 mod outbox;
@@ -12,6 +13,7 @@ use larkspur_queue::{Class, Service};
 use larkspur_wire::{Encoding, Outgoing, Raw, Request};
 use parking_lot::Mutex;
 
+use self::compression::Compression;
 pub(crate) use self::large_answer::LargeAnswer;
 pub use self::large_answer::Refill;
 use self::large_answer::{AskAgain, Envelope};
@@ -32,6 +34,7 @@ pub(crate) struct ConnectionHandle {
     pub(crate) has_lied: AtomicBool,
     /// What its answers so far [count for](crate::limits::CodeBonus) beyond their bytes.
     pub(crate) bonus_bytes: AtomicU64,
+    pub(crate) compression: Compression,
     open_requests: Mutex<OpenRequests>,
 }
 
@@ -53,6 +56,7 @@ impl ConnectionHandle {
             budget,
             has_lied,
             bonus_bytes,
+            compression: Compression::default(),
             open_requests: Mutex::default(),
         }
     }

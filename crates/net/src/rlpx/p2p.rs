@@ -310,6 +310,17 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_without_lark_3_is_not_asked_to_compress_and_cannot_ask_us() {
+        let notice = larkspur_wire::Gossip::Compress(true).encode();
+        let released = with(&[("lark", 2), ("snap", 1)]);
+        assert_eq!(released.id(&notice), None);
+        for id in 0..=u8::MAX {
+            let received = released.raw(Frame { id, payload: notice.payload.0.clone() });
+            assert_ne!(received, Ok(Some(notice.clone())));
+        }
+    }
+
+    #[test]
     fn a_message_that_lark_1_lacks_is_not_sent_to_a_peer_that_has_only_that() {
         let later = Raw { protocol: Protocol::Lark, code: 15, payload: Default::default() };
         assert_eq!(with(&[("lark", 1), ("snap", 1)]).id(&later), None);

@@ -6,7 +6,8 @@ use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, NetworkHandle, random_key};
 use larkspur_wire::{
-    Baseline, Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Response, eth,
+    Baseline, Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, Request, Response,
+    eth,
 };
 
 use crate::support::{Client, Node, config, pair, reply, until};
@@ -58,6 +59,58 @@ fn a_lark_message_of_a_later_release_is_ignored() {
     client.send_raw(&Raw { code: Protocol::Lark.ids(3) - 1, ..known.clone() });
     client.send_raw(&known);
     assert_eq!(node.message().0, known);
+}
+
+/// A request for storage, and an answer whose values compress.
+fn repetitive_storage() -> (Request, Response) {
+    let request = Request::GetTrees { trees: vec![(B256::ZERO, B256::ZERO)], bytes: 100_000 };
+    let slots = (0..=255).map(|byte| (B256::repeat_byte(byte), [7; 32])).collect();
+    (request, Response::StorageRanges { slots, counts: vec![256], proof: Vec::new() })
+}
+
+#[test]
+fn a_range_is_compressed_only_while_both_nodes_have_cpu_to_spare() {
+    let [(server, to_asker), (asker, to_server)] = pair(config(), config());
+    let (request, response) = repetitive_storage();
+    let has_spare = [[false, true], [true, true], [true, false], [true, true], [false, true]];
+    for (id, [asker_has_spare, server_has_spare]) in (0..).zip(has_spare) {
+        asker.network.set_has_spare_cpu(asker_has_spare);
+        server.network.set_has_spare_cpu(server_has_spare);
+        let raw = request.encode(id, Encoding::Packed);
+        asker.network.send(to_server, raw.clone());
+        assert_eq!(server.message().0, raw);
+        server.network.answer(
+            to_asker,
+            id,
+            Encoding::Packed,
+            &request,
+            response.clone().into(),
+            drop,
+        );
+        let (answer, _) = asker.message();
+        assert_eq!(Response::decode(&answer).as_ref(), Ok(&response));
+        let is_plain = answer == response.encode(id, Encoding::Packed);
+        assert_eq!(is_plain, !(asker_has_spare && server_has_spare), "{id}");
+    }
+}
+
+#[test]
+fn a_peer_is_told_of_compression_once_and_only_before_a_request_for_a_range() {
+    let node = Node::start(config());
+    node.network.set_has_spare_cpu(true);
+    let mut client = Client::connect(&node, &random_key(), &[Protocol::Lark, Protocol::Snap]);
+    let status = Gossip::Status { network: 1 }.encode();
+    client.send_raw(&status);
+    assert_eq!(client.raw(), status);
+    let (peer, _) = node.connected();
+    let header = Request::header(1).encode(0, Encoding::Packed);
+    let [first, second] = [1, 2].map(|id| repetitive_storage().0.encode(id, Encoding::Packed));
+    for raw in [&header, &first, &second] {
+        node.network.send(peer, raw.clone());
+    }
+    for expected in [header, Gossip::Compress(true).encode(), first, second] {
+        assert_eq!(client.raw(), expected);
+    }
 }
 
 #[test]

@@ -306,6 +306,10 @@ impl Backend for Node {
         self.net.set_peer_quota(quota_bytes);
     }
 
+    fn set_has_spare_cpu(&self, has_spare_cpu: bool) {
+        self.net.set_has_spare_cpu(has_spare_cpu);
+    }
+
     fn read_failed(&self, error: &larkspur_store::Error) {
         self.shared.store.read_failed(error);
     }

@@ -17,6 +17,9 @@ const WINDOW: usize = 5;
 /// A resource that is used to this share is the limit.
 const SATURATED: f64 = 0.85;
 
+/// Compressing adds up to a third to a server's work. Below this share of the cores that still fits.
+const SPARE_BELOW: f64 = 0.7;
+
 /// The cores are the limit if work waits for each of them for this share of the time, and for longer than it runs.
 const STARVED: f64 = 0.5;
 
@@ -182,6 +185,15 @@ impl Gauge {
         })
     }
 
+    /// Whether more work for the processor would slow nothing down. The last two samples count by themselves, so that
+    /// a load that has just begun shows within a second.
+    pub(crate) fn has_spare_cpu(&self) -> bool {
+        let mut newest = self.samples.iter().rev();
+        let (Some(last), Some(before)) = (newest.next(), newest.next()) else { return true };
+        let busy = (last.busy_seconds - before.busy_seconds) / (last.seconds - before.seconds);
+        busy < SPARE_BELOW && self.likely_limit() != Some(Limit::Cpu)
+    }
+
     /// How much of the download one peer should supply, unless we need the speed of those that we have.
     pub(crate) fn peer_quota(&self) -> Option<u64> {
         let Status { reason, progress, .. } = &self.last()?.status;
@@ -252,6 +264,14 @@ mod tests {
             sample.status.progress.heal_bytes = sample.seconds as u64 * 100;
         });
         assert_eq!(gauge.verified_rate(), 130.0);
+    }
+
+    #[test]
+    fn a_node_has_no_spare_cpu_once_it_is_busy_for_a_second_or_while_others_have_the_cores() {
+        let has_spare = |adjust| gauge(None, STEADY, adjust).has_spare_cpu();
+        assert!(has_spare(|it| it.busy_seconds = it.seconds / 2.0));
+        assert!(!has_spare(|it| it.busy_seconds = (it.seconds - 18.0).max(0.0)));
+        assert!(!has_spare(|it| it.cpu_wait_seconds = Some(it.seconds)));
     }
 
     #[test]

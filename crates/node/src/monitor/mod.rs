@@ -1,6 +1,7 @@
 //! Watches a node, to say how far it is, how long is left and what it is waiting for.
 //!
-//! It steers one thing: a download that its peers do not hold back is spread over more of them.
+//! It steers two things: a download that its peers do not hold back is spread over more of them, and ranges are
+//! compressed only while the processor has time for that.
 //! A [`Report`] never waits for the disk: what needs the disk is done by a thread of its own.
 
 mod disk;
@@ -134,8 +135,10 @@ impl Monitor {
             status,
         });
         let quota_bytes = gauge.peer_quota();
+        let has_spare_cpu = gauge.has_spare_cpu();
         drop(watch);
         self.node.set_peer_quota(quota_bytes);
+        self.node.set_has_spare_cpu(has_spare_cpu);
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut JoinRates) {

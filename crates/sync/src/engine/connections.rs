@@ -92,7 +92,7 @@ impl Engine {
                     }
                     self.on_have(from, have);
                 }
-                Ok(Gossip::Status { .. } | Gossip::Clock { .. }) => {}
+                Ok(Gossip::Status { .. } | Gossip::Clock { .. } | Gossip::Compress(_)) => {}
                 Err(_) => self.on_lie(from, &"malformed gossip"),
             },
             (Ok(_), _) => {}

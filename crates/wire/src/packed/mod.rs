@@ -11,6 +11,7 @@ mod packer;
 mod slot_numbers;
 mod slots;
 mod streams;
+mod values;
 
 use std::ops::Range;
 
@@ -19,6 +20,7 @@ use larkspur_trie::Leaves;
 use self::bits::BitReader;
 pub use self::packer::{LeafPacker, PackedLeaves};
 use self::streams::Input;
+use self::values::Values;
 use crate::Malformed;
 use crate::leaves::runs;
 use crate::reader::Reader;
@@ -64,7 +66,7 @@ pub(crate) fn read(
     let bits = if size == 0 && bits.is_empty() { NO_ACCOUNTS } else { bits };
     let mut input = Input { bytes, bits: BitReader::new(bits) };
     let accounts = accounts::read(size, &mut input)?;
-    let slots = slots::read(counts, fields.string()?, size - accounts.bytes(), &mut input)?;
+    let slots = slots::read(counts, Values::read(fields)?, size - accounts.bytes(), &mut input)?;
     input.finish()?;
     Ok((accounts, slots))
 }

@@ -14,6 +14,7 @@ use super::bits::{BitWriter, mask};
 use super::keys::{HEAD_BITS, HEAD_BYTES, TAIL_BYTES};
 use super::slot_numbers::{SLOT_NUMBERS, SlotNumbers};
 use super::slots::LENGTH_BITS;
+use super::values::Values;
 
 /// What a leaf of a large tree takes in the string of bits, rounded up.
 const USUAL_BIT_BYTES: usize = 4;
@@ -58,7 +59,7 @@ pub struct PackedLeaves {
     bytes: [Vec<u8>; 2],
     front_bytes: usize,
     bits: Vec<u8>,
-    values: Vec<u8>,
+    values: Values<Vec<u8>>,
     /// The size of their keys and values.
     pub(crate) unpacked_bytes: usize,
 }
@@ -219,7 +220,7 @@ impl LeafPacker {
             bytes,
             front_bytes: self.front_bytes,
             bits: bits.finish(),
-            values: self.values,
+            values: Values::Plain(self.values),
         }
     }
 
@@ -281,9 +282,13 @@ impl LeafPacker {
 }
 
 impl PackedLeaves {
+    pub(crate) fn compress_values(&mut self) {
+        self.values.compress();
+    }
+
     /// The length of its three strings, encoded.
     pub(crate) fn length(&self) -> usize {
-        let others = self.bits.as_slice().length() + self.values.as_slice().length();
+        let others = self.bits.as_slice().length() + self.values.length();
         self.first_header().length_with_payload() + others
     }
 
@@ -321,7 +326,7 @@ impl PackedLeaves {
         }
         buffer.extend_from_slice(&second);
         self.bits.as_slice().encode(&mut buffer);
-        self.values.as_slice().encode(&mut buffer);
+        self.values.encode(&mut buffer);
         buffer.extend_from_slice(after);
         (buffer, start)
     }

@@ -7,7 +7,9 @@ use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, Header};
 use larkspur_chain::BlockRef;
 use larkspur_chain::rlp::put_list;
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::{Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Request, Response};
+use larkspur_wire::{
+    Answer, Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Request, Response,
+};
 use rand::Rng;
 
 use super::{Act, Asked, BadFrame, Misbehaviour, SeededRng, corrupt, pick};
@@ -38,6 +40,8 @@ pub(super) fn instead_of(
         3 => return unasked(bulk_bytes, rng),
         4 => ("highly compressible messages", vec![packed_bomb(id, bulk_bytes, rng)]),
         _ => {
+            let is_compressed = encoding == Encoding::Packed && id % 2 == 1;
+            let raw = if is_compressed { compressed(truth.clone(), id) } else { raw };
             let (misbehaviour, payload) = mangle(&raw.payload, id, bulk_bytes, rng);
             (misbehaviour, vec![Raw { payload, ..raw }])
         }
@@ -106,18 +110,31 @@ fn mangle(sound: &Bytes, id: u64, bulk_bytes: usize, rng: &mut SeededRng) -> (Mi
     }
 }
 
-/// A reply that unpacks to many times its length: a code of zeros, or slots that are all number 0.
+/// A reply that unpacks to many times its length: a code of zeros, or slots that are all number 0, compressed or not.
 /// It may fit the limits on an unpacked reply, or not.
 fn packed_bomb(id: u64, bulk_bytes: usize, rng: &mut SeededRng) -> Raw {
     let size = rng.random_range(0..=2 * bulk_bytes);
     let response = if rng.random() {
         Response::ByteCodes(vec![vec![0; size].into()])
+    } else if size % 2 == 1 {
+        return compressed_bomb(id, size);
     } else {
         let count = size / 33;
         let slots = std::iter::repeat_n((keccak256(B256::ZERO), [1]), count).collect();
         Response::StorageRanges { slots, counts: vec![count as u32], proof: Vec::new() }
     };
     response.encode(id, Encoding::Packed)
+}
+
+/// A range that unpacks to about `size` bytes, of which each 64 take seven bits.
+pub fn compressed_bomb(id: u64, size: usize) -> Raw {
+    let count = size / 64;
+    let slots = std::iter::repeat_n((keccak256(B256::ZERO), [1; 32]), count).collect();
+    compressed(Response::StorageRanges { slots, counts: vec![count as u32], proof: Vec::new() }, id)
+}
+
+fn compressed(response: Response, id: u64) -> Raw {
+    Answer::from(response).compressed().encode(id, Encoding::Packed)
 }
 
 /// An empty list inside `depth` others.

@@ -29,6 +29,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Behaviour;
 use crate::SeededRng;
+pub use garbage::compressed_bomb;
 pub use hints::Hints;
 pub use joiners::Appetite;
 pub use laggard::Lag;

@@ -1,4 +1,4 @@
-//! Packed ranges, which random bytes seldom add up to. Any leaves in any order decode to what was
+//! Packed ranges, which random bytes seldom add up to. Any leaves in any order, compressed or not, decode to what was
 //! encoded. After edits they decode to no more than the message says, or not at all.
 
 #![no_main]
@@ -6,7 +6,7 @@
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_fuzz::{Edit, Key, Value, edited};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind};
-use larkspur_wire::{Encoding, Inline, Raw, Response};
+use larkspur_wire::{Answer, Encoding, Inline, Raw, Response};
 
 /// A slot's key, or its number.
 type Slot = (Result<Key, u16>, Value);
@@ -16,8 +16,11 @@ type Contract = (Key, u64, Option<Key>, Option<Key>, Vec<Slot>);
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<Contract>, Vec<Edit>)| {
     let (contracts, edits) = input;
-    for response in responses(&contracts) {
-        let raw = response.encode(1, Encoding::Packed);
+    let in_both_forms = |response: Response| {
+        let compressed = Answer::from(response.clone()).compressed().encode(1, Encoding::Packed);
+        [(response.encode(1, Encoding::Packed), response.clone()), (compressed, response)]
+    };
+    for (raw, response) in responses(&contracts).into_iter().flat_map(in_both_forms) {
         assert_eq!(Response::decode(&raw), Ok(response));
         let raw = Raw { payload: edited(&raw.payload, &edits).into(), ..raw };
         let leaf_bytes = match Response::decode(&raw) {

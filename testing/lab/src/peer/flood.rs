@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_adversary::lies::{Liar, Misbehaviour};
+use larkspur_adversary::lies::{Liar, Misbehaviour, compressed_bomb};
 use larkspur_chain::SignedHeader;
 use larkspur_net::{Contact, random_key};
 use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw};
@@ -47,9 +47,11 @@ enum Kind {
     ForgedHeaders,
     /// Only plain snap/1 is compressed, so such a connection offers nothing else.
     LargestMessages,
+    /// Ranges that nobody asked for, as large as may be once their values are decompressed.
+    CompressedRanges,
 }
 
-const KINDS: [Kind; 2] = [Kind::ForgedHeaders, Kind::LargestMessages];
+const KINDS: [Kind; 3] = [Kind::ForgedHeaders, Kind::LargestMessages, Kind::CompressedRanges];
 
 /// A flood, which begins with the first call of [`Self::sustain`] and ends when this is dropped.
 pub(super) struct Flood {
@@ -65,6 +67,7 @@ struct Attacker {
     /// The newest real header, of which the forgeries are made.
     newest: watch::Receiver<Option<SignedHeader>>,
     largest: Bytes,
+    compressed_range: Raw,
     misbehaviours: Sender<Misbehaviour>,
 }
 
@@ -78,7 +81,15 @@ impl Flood {
         let runtime = super::runtime()?;
         let ((newest, heard), (did, misbehaviours)) = (watch::channel(None), channel());
         let largest = vec![0; MAX_MESSAGE_BYTES].into();
-        let attacker = Attacker { source, chain, newest: heard, largest, misbehaviours: did };
+        let compressed_range = compressed_bomb(0, MAX_MESSAGE_BYTES);
+        let attacker = Attacker {
+            source,
+            chain,
+            newest: heard,
+            largest,
+            compressed_range,
+            misbehaviours: did,
+        };
         runtime.spawn(Arc::new(attacker).run(victims));
         Ok(Self { newest, misbehaviours, _runtime: runtime })
     }
@@ -122,6 +133,7 @@ impl Attacker {
         let (lark, misbehaviour) = match kind {
             Kind::ForgedHeaders => (Some(self.chain.id), "floods of forged headers"),
             Kind::LargestMessages => (None, "floods of the largest messages"),
+            Kind::CompressedRanges => (Some(self.chain.id), "floods of compressed ranges"),
         };
         self.misbehaviours.send("dials").ok();
         let us = Introduction { key: random_key(), lark };
@@ -152,6 +164,9 @@ impl Attacker {
     fn messages(&self, kind: Kind) -> Vec<Raw> {
         match kind {
             Kind::ForgedHeaders => (0..HEADERS_A_WRITE).map(|_| self.forged_header()).collect(),
+            Kind::CompressedRanges => {
+                vec![Gossip::Compress(true).encode(), self.compressed_range.clone()]
+            }
             Kind::LargestMessages => {
                 let code = rand::random_range(0..Protocol::SNAP_MESSAGES);
                 vec![Raw { protocol: Protocol::Snap, code, payload: self.largest.clone() }]

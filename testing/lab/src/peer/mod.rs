@@ -197,6 +197,8 @@ fn run_rogue(
     let network = NetworkHandle::start(config, move |event| {
         events.send(event).ok();
     })?;
+    // Compressed answers cost a server more.
+    network.set_has_spare_cpu(args.behaviour == Behaviour::Leech);
     BadPeer::new(character, network, follower, records, flood, gang).run(&heard)
 }
 

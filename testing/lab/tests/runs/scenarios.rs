@@ -159,7 +159,14 @@ fn many_identities_on_a_few_addresses_neither_shut_a_joiner_out_nor_surround_it(
 
 #[test]
 fn a_flood_neither_fills_a_nodes_memory_nor_keeps_it_from_following() {
-    withstand("flood", &["floods of forged headers", "floods of the largest messages"]);
+    withstand(
+        "flood",
+        &[
+            "floods of forged headers",
+            "floods of the largest messages",
+            "floods of compressed ranges",
+        ],
+    );
 }
 
 #[test]
