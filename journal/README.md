@@ -213,6 +213,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
 - [Calls run on revm, on threads of their own, and refuse a fork in doubt](calls.md)
+- [Small calls wait for the disk together](small-calls.md)
 - [A read's cost was its change of threads, and then its page](rpc-speed.md)
 - [A block's changes are found by comparing tries](changes-for-indexers.md)
 - [Other clients' messages, the admin calls, and a backup as a stream](fleet.md)

@@ -20,6 +20,7 @@ use revm::state::EvmState;
 
 use crate::database::Database;
 use crate::payments::WrappingPayments;
+use crate::small::{MAX_SMALL_MEMORY_BYTES, SmallWatch};
 use crate::watchdog::{MAX_MEMORY_BYTES, Watchdog};
 use crate::{Code, Error, Failure, Fork, Rules, State, transaction};
 
@@ -49,6 +50,7 @@ pub struct Call<S> {
     pub(crate) stated_gas: Option<u64>,
     /// The precompiles that are overridden, each with the address that it moves to, if any.
     moves: Vec<(Address, Option<Address>)>,
+    small_watch: SmallWatch,
 }
 
 /// How one run ended.
@@ -77,6 +79,7 @@ impl<S: State> Call<S> {
             fork: rules.fork,
             is_fork_assumed: rules.is_assumed,
             moves: moves(&request.state, rules.fork)?,
+            small_watch: SmallWatch::new(false, rules.fork),
         };
         for (address, account) in request.state {
             call.override_account(address, account)?;
@@ -106,6 +109,18 @@ impl<S: State> Call<S> {
         Ok(call)
     }
 
+    /// The same call, which gives the same result in 4 MB and some milliseconds, or fails with [`Failure::NotSmall`].
+    pub fn small(mut self) -> Result<Self, Error<S::Error>> {
+        // A costly precompile could then be at any address.
+        if !self.moves.is_empty() {
+            return Err(Failure::NotSmall.into());
+        }
+        self.small_watch = SmallWatch::new(true, self.fork);
+        self.cache.db.is_small = true;
+        self.env.cfg_env.memory_limit = MAX_SMALL_MEMORY_BYTES;
+        Ok(self)
+    }
+
     /// `eth_call`: what it returns.
     pub fn output(mut self) -> Result<Bytes, Error<S::Error>> {
         // A read may take more gas than a transaction may.
@@ -127,11 +142,19 @@ impl<S: State> Call<S> {
         let watchdog = Watchdog::new(self.cache.db.deadline, self.is_fork_assumed);
         let mut evm = EthEvmBuilder::new(&mut self.cache, self.env.clone())
             .precompiles(precompiles)
-            .activate_inspector((watchdog, (WrappingPayments::default(), inspector)))
+            .activate_inspector((
+                (watchdog, &mut self.small_watch),
+                (WrappingPayments::default(), inspector),
+            ))
             .build();
         // The fork's own addresses are the warm ones, whatever is overridden.
         evm.ctx_mut().journaled_state.warm_precompiles(self.fork.precompiles().addresses_set());
-        let ended = evm.transact_raw(self.transaction.clone())?;
+        let ended = evm.transact_raw(self.transaction.clone());
+        drop(evm);
+        if self.small_watch.has_outgrown() {
+            return Err(Failure::NotSmall.into());
+        }
+        let ended = ended?;
         let (gas, output, logs) = match ended.result {
             ExecutionResult::Success { gas, output, logs, .. } => {
                 (gas, Ok(output.into_data()), logs)

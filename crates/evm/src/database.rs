@@ -11,7 +11,7 @@ use larkspur_trie::Account;
 use revm::DatabaseRef;
 use revm::state::{AccountInfo, Bytecode};
 
-use crate::{Error, Failure, Fork};
+use crate::{Error, Failure, Fork, MAX_SMALL_CODE_BYTES};
 
 /// Room for a thousand contracts of the largest size before Amsterdam. Gas alone would allow 75 times that.
 const MAX_CODE_BYTES: usize = 24 << 20;
@@ -74,12 +74,21 @@ pub(crate) struct Database<S> {
     renumbered: Option<u64>,
     fork: Fork,
     pub deadline: Instant,
+    pub is_small: bool,
     code_bytes: Cell<usize>,
 }
 
 impl<S> Database<S> {
     pub(crate) fn new(state: S, number: u64, fork: Fork, deadline: Instant) -> Self {
-        Self { state, number, renumbered: None, fork, deadline, code_bytes: Cell::new(0) }
+        Self {
+            state,
+            number,
+            renumbered: None,
+            fork,
+            deadline,
+            is_small: false,
+            code_bytes: Cell::new(0),
+        }
     }
 
     /// As in go-ethereum's estimates, a block under another `number` keeps its parent's hash, and has no earlier ones.
@@ -117,6 +126,9 @@ impl<S: State> DatabaseRef for Database<S> {
         self.check_deadline()?;
         let code = self.state.code(&hash).map_err(Error::State)?;
         self.code_bytes.update(|bytes| bytes + code.size());
+        if self.is_small && self.code_bytes.get() > MAX_SMALL_CODE_BYTES {
+            return Err(Failure::NotSmall.into());
+        }
         if self.code_bytes.get() > MAX_CODE_BYTES {
             return Err(Failure::Memory.into());
         }

@@ -46,6 +46,9 @@ pub enum Failure {
     /// It needs more memory than a call may have.
     #[error("execution aborted (it needs more memory than a call may have)")]
     Memory,
+    /// It was run as a [small](crate::Call::small) call, and is not one.
+    #[error("execution aborted (it is not a small call)")]
+    NotSmall,
     /// It calls an address where the chain may have a precompile that Ethereum lacks.
     #[error(
         "execution aborted (it calls {0}, which may be a precompile of this chain's own that this node cannot run)"

@@ -48,7 +48,7 @@ impl<S: State> Call<S> {
             return Ok(enough);
         }
         match self.least_with_same_effects(most, enough) {
-            Err(Error::Call(_)) => Ok(enough),
+            Err(Error::Call(failure)) if failure != Failure::NotSmall => Ok(enough),
             least => least,
         }
     }

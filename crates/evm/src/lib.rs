@@ -11,6 +11,7 @@ mod error;
 mod estimate;
 mod payments;
 mod rules;
+mod small;
 mod transaction;
 mod watchdog;
 
@@ -24,3 +25,4 @@ pub use self::call::{Call, GAS_CAP, Request};
 pub use self::database::{Code, State};
 pub use self::error::{Error, Failure};
 pub use self::rules::{Fork, ForkConfig, Rules, schedule};
+pub use self::small::MAX_SMALL_CODE_BYTES;

@@ -48,10 +48,9 @@ impl Watchdog {
 
     /// Has the run fail if it is past a limit, and says whether it is.
     fn stops(&self, context: &mut impl Watched, frame_end: Option<InstructionResult>) -> bool {
-        let journal = context.journal_ref();
         let failure = if (frame_end == Some(InstructionResult::MemoryLimitOOG)
             && is_short_of_memory(context))
-            || journal.journal().len() + journal.logs().len() > MAX_ENTRIES
+            || entries(context) > MAX_ENTRIES
         {
             Failure::Memory
         } else if frame_end == Some(InstructionResult::OverflowPayment) {
@@ -66,7 +65,13 @@ impl Watchdog {
     }
 }
 
-fn fail(context: &mut impl Watched, failure: Failure) {
+/// The changes, first reads and logs of the run so far.
+pub(crate) fn entries(context: &impl Watched) -> usize {
+    let journal = context.journal_ref();
+    journal.journal().len() + journal.logs().len()
+}
+
+pub(crate) fn fail(context: &mut impl Watched, failure: Failure) {
     if context.error().is_ok() {
         *context.error() = Err(ContextError::Db(failure.into()));
     }
@@ -90,7 +95,10 @@ fn is_short_of_memory(context: &impl Watched) -> bool {
     used_bytes as u64 + MAX_FRAME_BYTES > MAX_MEMORY_BYTES
 }
 
-trait Watched: ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>> {}
+pub(crate) trait Watched:
+    ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>>
+{
+}
 
 impl<C: ContextTr<Journal: JournalExt, Db: Database<Error: From<Failure>>>> Watched for C {}
 

@@ -50,6 +50,40 @@ fn slow_reads_of_one_client_hold_up_no_other_and_those_of_many_hold_up_no_block(
 }
 
 #[test]
+fn calls_that_wait_for_the_disk_wait_together_and_leave_another_client_half_of_the_threads() {
+    let node = Served::new();
+    let _stalled_disk = node.node.disk.lock();
+    let body = call("eth_call", json!([{ "to": CONTRACT }])).to_string();
+    let post = format!("{POST}\ncontent-length: {}\n\n{body}", body.len());
+    let mut connections = Vec::new();
+    let begun_before = node.node.reads_begun.load(SeqCst);
+    for (from, waiting) in [("127.0.0.2", 8), ("127.0.0.3", 16)] {
+        connections.push(node.connect_many(24, from, &post));
+        while node.node.reads_begun.load(SeqCst) < begun_before + waiting {
+            sleep(Duration::from_millis(10));
+        }
+        // This needs a thread that reads, and not the disk.
+        assert_eq!(node.result("eth_uninstallFilter", json!(["0x1"])), false);
+        assert_eq!(node.node.reads_begun.load(SeqCst), begun_before + waiting);
+    }
+}
+
+#[test]
+fn a_batch_of_small_and_large_calls_gets_each_answer_in_its_place() {
+    let node = Served::new();
+    // Each returns the size of its memory, after a write at this offset.
+    let offsets = [0, 1 << 20, 1 << 21, 32, 1 << 20];
+    let calls = offsets.map(|offset| {
+        let code = json!({ "code": format!("0x5f62{offset:06x}52595f5260205ff3") });
+        call("eth_call", json!([{ "to": CONTRACT }, "latest", { CONTRACT.to_string(): code }]))
+    });
+    let answers = node.post(&json!(calls).to_string());
+    for (index, offset) in offsets.into_iter().enumerate() {
+        assert_eq!(answers[index]["result"], format!("{:#066x}", offset + 32));
+    }
+}
+
+#[test]
 fn a_block_waits_for_no_turn_of_a_client_at_the_same_address() {
     let node = Served::new();
     let _stalled_disk = node.node.disk.lock();

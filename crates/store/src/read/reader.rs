@@ -257,7 +257,12 @@ impl Reader {
         self.shared.code(hash)
     }
 
-    /// The same for each of `hashes`, and faster if they are small.
+    /// How much [`code`](Self::code) would read: a little more than the code's size. This reads nothing.
+    pub fn code_record_bytes(&self, hash: &B256) -> Option<usize> {
+        self.shared.index.read().codes().get(hash).map(|record| record.bytes() as usize)
+    }
+
+    /// The [`code`](Self::code) for each of `hashes`, and faster if they are small.
     pub fn codes(&self, hashes: &[B256]) -> impl Iterator<Item = Result<Option<Bytes>>> {
         self.shared.codes(hashes)
     }

@@ -77,6 +77,8 @@ pub(super) struct Batch {
     calls: VecDeque<Call>,
     /// When the first of them came to be first.
     started: Instant,
+    /// How long the first of them ran as a small call, if it has turned out to be a large one.
+    spent_as_small_call: Option<Duration>,
     tags: Tags,
     arrival_time_left: Duration,
     /// The rest of [`HOLDS`].
@@ -110,6 +112,7 @@ impl Batch {
             caller,
             calls: calls.into(),
             started: Instant::now(),
+            spent_as_small_call: None,
             tags: Tags::default(),
             arrival_time_left: ARRIVAL_TIME,
             holds: HOLDS.into_iter(),
@@ -140,6 +143,9 @@ impl Batch {
     }
 
     fn next_waits(&self) -> Option<Waits> {
+        if self.spent_as_small_call.is_some() {
+            return Some(Waits::ForLargeCall);
+        }
         let method = self.rpc.methods.find(self.calls.front()?);
         Some(method.map_or(Waits::No, |method| method.waits))
     }
@@ -163,10 +169,15 @@ impl Batch {
                 tokio::task::consume_budget().await;
                 Ok(run())
             }
-            Waits::ForEvm => {
+            Waits::ForEvm | Waits::ForLargeCall => {
+                let threads = if waits == Waits::ForEvm {
+                    &rpc.small_call_threads
+                } else {
+                    &rpc.large_call_threads
+                };
                 // Meanwhile it holds no turn that a read could use.
                 caller.end_turn();
-                let ran = rpc.evm_threads.run(caller.client, run).await;
+                let ran = threads.run(caller.client, run).await;
                 caller.take_turn().await;
                 ran
             }
@@ -213,6 +224,7 @@ impl Batch {
             _ if !self.caller.is_connected() => Err(Error::Interrupted),
             Some(method) => Params::new(call.params(), self.caller.client)
                 .map(|params| params.with_tags(self.tags).with_token(self.caller.token))
+                .map(|params| params.after_small_call(self.spent_as_small_call))
                 .and_then(|mut params| (method.run)(&mut params)),
             None => Err(match &call.method {
                 Some(name) => Error::NoMethod(name.to_string()),
@@ -257,6 +269,7 @@ impl Batch {
             Ok(Answer::PassedOn(question)) => return Some(Need::Source(question, Vec::new())),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
+            Err(Error::LargeCall(spent)) => self.spent_as_small_call = Some(spent),
             Err(error) => self.finish_call(Err(error)),
         }
         None
@@ -406,6 +419,7 @@ impl Batch {
     /// as its calls take. If that closes the connection, the rest are not run.
     fn finish_call(&mut self, answer: Result<String, Error>) {
         let Some(call) = self.calls.pop_front() else { return };
+        self.spent_as_small_call = None;
         let started = std::mem::replace(&mut self.started, Instant::now());
         if let Some(method) = self.rpc.methods.find(&call) {
             self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);

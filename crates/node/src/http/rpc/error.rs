@@ -1,5 +1,7 @@
 //! Why a call has no answer. A read that fails says so: it never yields a default value.
 
+use std::time::Duration;
+
 use jsonrpsee_types::error::{
     INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE,
 };
@@ -58,6 +60,9 @@ pub(in crate::http) enum Error {
     UnknownFees,
     #[error(transparent)]
     Call(Failure),
+    /// It is no small call, as running it for so long has shown. No client sees this: the call is run again.
+    #[error("the call needs a thread for large calls")]
+    LargeCall(Duration),
     #[error("the EVM failed, which is a bug: {0}")]
     EvmPanicked(String),
     #[error(
@@ -115,7 +120,7 @@ impl Error {
             Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
             Self::Gateway(AnswerError::Unproved(_)) => "unproved",
             Self::Gateway(AnswerError::NotReached(_) | AnswerError::NotOnChain) => "not_held",
-            Self::EvmPanicked(_) | Self::Gateway(_) => "failed",
+            Self::EvmPanicked(_) | Self::LargeCall(_) | Self::Gateway(_) => "failed",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Proposal(ProposalError::Store(_)) => "failed",
             Self::Proposal(_) | Self::UnknownProposal => "refused",
@@ -204,6 +209,7 @@ impl From<Error> for ErrorObjectOwned {
             | Error::RootSource(_)
             | Error::Gateway(_)
             | Error::EvmPanicked(_)
+            | Error::LargeCall(_)
             | Error::Interrupted => INTERNAL_ERROR_CODE,
             Error::NoMethod(_) | Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => {
                 METHOD_NOT_FOUND_CODE

@@ -113,6 +113,12 @@ impl HotState<'_> {
             .get_or_read(*hash, || Ok(named_code(&self.hot.source.reader()?, hash)?.into()))
     }
 
+    /// Whether reading that code would take over `bytes` of memory.
+    pub(super) fn code_needs_over(&self, bytes: usize, hash: &B256) -> Result<bool, Error> {
+        Ok(!self.hot.codes.0.contains_key(hash)
+            && self.hot.source.reader()?.code_record_bytes(hash) > Some(bytes))
+    }
+
     /// The JSON of the nodes that prove `key` in the tree with `root`, which `prove` makes.
     pub(super) fn proof(
         &self,

@@ -25,8 +25,10 @@ use crate::http::site::Site;
 pub(super) enum Waits {
     No,
     Yes,
-    /// It runs the EVM, which has a pool of its own.
+    /// It runs the EVM, which has pools of its own.
     ForEvm,
+    /// The same, once its call has outgrown the pool for small ones.
+    ForLargeCall,
     /// It waits for a block to be applied. That has a pool too, so that no reads hold up a validator.
     ForEngine,
 }

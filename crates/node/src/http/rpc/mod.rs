@@ -83,7 +83,8 @@ pub(super) struct Rpc {
     news: News,
     fetched: Fetched,
     read_threads: Arc<Workers>,
-    evm_threads: Arc<Workers>,
+    small_call_threads: Arc<Workers>,
+    large_call_threads: Arc<Workers>,
     submit_threads: Arc<Workers>,
     metrics: RpcMetrics,
 }
@@ -119,7 +120,8 @@ impl Rpc {
             fetched: Fetched::default(),
             read_threads: Workers::new(READ_THREADS, cores),
             submit_threads: Workers::new(READ_THREADS, cores),
-            evm_threads: Workers::new(evm::threads(cores, memory_bytes), cores),
+            small_call_threads: Workers::new(evm::SMALL_CALL_THREADS, cores),
+            large_call_threads: Workers::new(evm::threads(cores, memory_bytes), cores),
             metrics,
         }
     }

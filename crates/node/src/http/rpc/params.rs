@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256, hex, keccak256};
 use larkspur_chain::TrustedHeader;
@@ -43,6 +44,8 @@ pub(super) struct Params<'a> {
     /// That client's bearer token.
     pub token: Option<B256>,
     pub tags: Tags,
+    /// How long the EVM has run for them already, if that showed their call to be a large one.
+    pub spent_as_small_call: Option<Duration>,
     rest: std::vec::IntoIter<&'a RawValue>,
 }
 
@@ -72,7 +75,13 @@ impl<'a> Params<'a> {
         let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
             Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
         })?;
-        Ok(Self { client, token: None, tags: Tags::default(), rest: params.into_iter() })
+        Ok(Self {
+            client,
+            token: None,
+            tags: Tags::default(),
+            spent_as_small_call: None,
+            rest: params.into_iter(),
+        })
     }
 
     pub(super) fn with_tags(self, tags: Tags) -> Self {
@@ -81,6 +90,15 @@ impl<'a> Params<'a> {
 
     pub(super) fn with_token(self, token: Option<B256>) -> Self {
         Self { token, ..self }
+    }
+
+    pub(super) fn after_small_call(self, spent_as_small_call: Option<Duration>) -> Self {
+        Self { spent_as_small_call, ..self }
+    }
+
+    /// The length of those not yet taken.
+    pub(super) fn json_bytes(&self) -> usize {
+        self.rest.as_slice().iter().map(|param| param.get().len()).sum()
     }
 
     /// The hash of an address, or a hash that is given in its place.

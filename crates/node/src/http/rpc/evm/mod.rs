@@ -9,12 +9,12 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U64};
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Call, Header, Request, Rules};
+use larkspur_evm::{Call, Failure, Header, Request, Rules};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 pub(crate) use self::pool::is_evm_thread;
-pub(super) use self::pool::threads;
+pub(super) use self::pool::{SMALL_CALL_THREADS, threads};
 use self::state::HeldState;
 use super::blocks::ethereum_header;
 use super::error::Error;
@@ -29,6 +29,9 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A shorter call cannot have filled much memory. What a longer one leaves free is given back, or the allocator
 /// would keep that beside what the next one takes.
 const LONG_CALL: Duration = Duration::from_millis(10);
+
+/// A small call's parameters have at most so much JSON, which can take thirty times that once it is parsed.
+const MAX_SMALL_PARAMS_BYTES: usize = 32 << 10;
 
 /// A block, as a call sees it.
 type Block = Arc<(Header, Rules)>;
@@ -65,6 +68,10 @@ impl Evm {
         params: &mut Params,
         method: impl FnOnce(Call<HeldState>) -> Result<Value, Error>,
     ) -> Result<Value, Error> {
+        let is_small = params.spent_as_small_call.is_none();
+        if is_small && params.json_bytes() > MAX_SMALL_PARAMS_BYTES {
+            return Err(Error::LargeCall(Duration::ZERO));
+        }
         let transaction = params.object("the transaction")?;
         let transaction = transaction.ok_or(Error::Params("the transaction is missing".into()))?;
         let block = params.block()?;
@@ -77,13 +84,18 @@ impl Evm {
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         let start = Instant::now();
-        let deadline = start + TIMEOUT;
-        let state = HeldState::new(source, state, deadline, params.client);
+        let deadline =
+            start + TIMEOUT.saturating_sub(params.spent_as_small_call.unwrap_or_default());
+        let state = HeldState::new(source, state, deadline, params.client, is_small);
         // The other calls of a batch still get their answers.
         let answer = pool::catch_panic(|| {
-            method(Call::new(request, state, header, source.network(), *rules, deadline)?)
+            let call = Call::new(request, state, header, source.network(), *rules, deadline)?;
+            method(if is_small { call.small()? } else { call })
         });
-        if start.elapsed() > LONG_CALL {
+        if matches!(answer, Err(Error::Call(Failure::NotSmall))) {
+            return Err(Error::LargeCall(start.elapsed()));
+        }
+        if !is_small && start.elapsed() > LONG_CALL {
             without_spare_memory(|| ());
         }
         answer

@@ -2,6 +2,9 @@
 //!
 //! A stranger chooses what they run. So they come last for the processor, and a panic on one of them
 //! fails only its call.
+//!
+//! A call may take so much memory that only a few can run at once, and those few would leave a slow disk idle.
+//! So each call begins as a small one, on one of many threads. If it outgrows that, it begins again on one of the few.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -13,7 +16,8 @@ use crate::http::rpc::workers::Kind;
 /// One client gets half of the threads.
 const MAX_THREADS: u64 = 8;
 
-/// A call takes up to about 100 MB. All together must fit in the memory that an operator leaves beside `--memory`.
+/// A call takes up to about 100 MB, which leaves room for the small ones. All together must fit in the memory that an
+/// operator leaves beside `--memory`.
 const BYTES_PER_THREAD: u64 = 128 << 20;
 
 /// Below the threads that serve peers, which have 10.
@@ -23,12 +27,18 @@ thread_local! {
     static IS_EVM_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Small calls have as many threads as reads do, which keeps a disk busy.
+pub(in crate::http::rpc) const SMALL_CALL_THREADS: Kind =
+    Kind { name: "evm-small", threads: 16, on_start };
+
+fn on_start() {
+    IS_EVM_THREAD.set(true);
+    take_usual_slices();
+    rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
+}
+
+/// The threads for all other calls.
 pub(in crate::http::rpc) fn threads(cores: usize, memory_bytes: u64) -> Kind {
-    let on_start = || {
-        IS_EVM_THREAD.set(true);
-        take_usual_slices();
-        rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
-    };
     let threads = (2 * cores).min((memory_bytes / BYTES_PER_THREAD).clamp(2, MAX_THREADS) as usize);
     Kind { name: "evm", threads, on_start }
 }

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Instant;
 
 use alloy_primitives::{B256, U256};
-use larkspur_evm::Code;
+use larkspur_evm::{Code, Failure, MAX_SMALL_CODE_BYTES};
 use larkspur_gateway::SourceError;
 use larkspur_gateway::answers::AnswerError;
 use larkspur_trie::Account;
@@ -19,6 +19,7 @@ pub(super) struct HeldState<'a> {
     state: HotState<'a>,
     deadline: Instant,
     client: Host,
+    is_small: bool,
 }
 
 impl<'a> HeldState<'a> {
@@ -27,8 +28,9 @@ impl<'a> HeldState<'a> {
         state: HotState<'a>,
         deadline: Instant,
         client: Host,
+        is_small: bool,
     ) -> Self {
-        Self { source, state, deadline, client }
+        Self { source, state, deadline, client, is_small }
     }
 }
 
@@ -44,6 +46,9 @@ impl larkspur_evm::State for HeldState<'_> {
     }
 
     fn code(&self, hash: &B256) -> Result<Code, Error> {
+        if self.is_small && self.state.code_needs_over(MAX_SMALL_CODE_BYTES, hash)? {
+            return Err(Error::Call(Failure::NotSmall));
+        }
         self.state.code(hash)
     }
 
@@ -54,6 +59,10 @@ impl larkspur_evm::State for HeldState<'_> {
         }
         if !head.is_from_root_source() {
             return Err(Error::UnknownBlockHash(number));
+        }
+        // The root source's answers can be large, and slow.
+        if self.is_small {
+            return Err(Error::Call(Failure::NotSmall));
         }
         let gateway = self.source.gateway();
         loop {
