@@ -4,10 +4,17 @@
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
+use rayon::prelude::*;
 
 use super::cell::{BranchId, Cell};
 use super::trees::{Index, Undo};
 use crate::{Error, Result};
+
+/// An index with fewer branches is hashed before other threads would help.
+const SHARED_OUT_BRANCHES: usize = 1 << 14;
+
+/// The trees whose new hashes wait in memory together.
+const TREES_TOGETHER: usize = 1024;
 
 /// The node that starts at a cell, and the trie branch that it is or extends to, if any.
 #[derive(Clone, Copy)]
@@ -18,11 +25,20 @@ struct Top {
 
 /// Sets the hash of every branch.
 pub(crate) fn rehash(index: &mut Index) -> Result<()> {
-    for (tree, root) in Vec::from_iter(index.trees(Tree::Accounts)) {
-        let mut wrong = Vec::new();
-        hash(index, root, Path::ROOT, &mut wrong)?;
-        for (path, node) in wrong {
-            index.set_node(tree, &path, node);
+    for trees in Vec::from_iter(index.trees(Tree::Accounts)).chunks(TREES_TOGETHER) {
+        let wrong_in = |(_, root): &(Tree, Cell)| {
+            let mut wrong = Vec::new();
+            hash(index, *root, Path::ROOT, &mut wrong).map(|_| wrong)
+        };
+        let wrong: Result<Vec<_>> = if index.branch_count() < SHARED_OUT_BRANCHES {
+            trees.iter().map(wrong_in).collect()
+        } else {
+            trees.par_iter().map(wrong_in).collect()
+        };
+        for ((tree, _), wrong) in trees.iter().zip(wrong?) {
+            for (path, node) in wrong {
+                index.set_node(*tree, &path, node);
+            }
         }
     }
     Ok(())

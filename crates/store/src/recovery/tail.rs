@@ -58,6 +58,10 @@ impl LogFiles {
             sync_last_file(folder, &files)?;
             folder.forget_unsynced_mark()?;
         }
+        // A large store has hundreds of files.
+        for file in files.values() {
+            file.prefetch(0..HEADER_BYTES.into());
+        }
         let mut headers = BTreeMap::new();
         for (number, file) in &files {
             if let Some(header) = Header::read(folder, file)? {
