@@ -1,7 +1,7 @@
 //! The record of a code: its hash, and then its bytes.
 //!
-//! A *small* code goes without its hash, in its record and in the snapshot, and is hashed whenever it is
-//! read. Those copies would take more room than the code, and more than the size limit has for it.
+//! A *small* code goes without its hash, in its record and in the snapshot of a store that has many, and is hashed
+//! whenever it is read. Those copies would take more room than the code, and more than the size limit has for it.
 
 use std::ops::Range;
 

@@ -5,7 +5,7 @@
 
 use larkspur_chain::TrustedHeader;
 
-use super::contents::Contents;
+use super::contents::{Contents, Kind};
 use super::{BlockLog, State};
 use crate::Result;
 use crate::files::{Found, HEADER_BYTES, LogPosition, Name, Scanner};
@@ -17,15 +17,21 @@ const NEWEST_BYTES: u64 = 48 << 20;
 const ROUND_BYTES: u64 = 16 << 20;
 
 impl State {
-    /// Reads the newest files of a store that is complete at `head`, or all if those do not say just the same.
+    /// Reads the newest files of a store that is complete at `head`, or all if those leave any doubt.
     pub(super) fn load_contents(&mut self, head: Option<&TrustedHeader>) -> Result<Contents> {
         let newest_bytes = NEWEST_BYTES.max(3 * self.budget_bytes);
-        let contents = self.files.load(head.map(|_| newest_bytes))?;
+        let Some(head) = head else { return self.files.load(None) };
+        let contents = self.files.load(Some(newest_bytes))?;
+        let ending = &contents.ending;
         // The floor follows a block's commit, so a crash may leave it a little behind.
-        let floor = contents.ending.floor.declared.as_ref();
-        let is_at_floor = floor.zip(head).is_some_and(|(floor, head)| floor.number <= head.number);
-        let is_enough =
-            is_at_floor && contents.ending.unchecked.is_empty() && self.files.unread.is_empty();
+        let is_at_floor = ending.floor.declared.as_ref().is_some_and(|it| it.number <= head.number);
+        // If many blocks wait, more may lie before them.
+        let waiting = contents.of(Kind::Checked).iter().filter(|(at, _)| **at > head.number);
+        let waiting_bytes: u64 = waiting.map(|(_, entry)| entry.bytes()).sum();
+        let is_enough = is_at_floor
+            && waiting_bytes <= self.budget_bytes
+            && ending.unchecked.is_empty()
+            && self.files.unread.is_empty();
         if is_enough || self.files.older.is_empty() { Ok(contents) } else { self.files.load(None) }
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::Block;
 use larkspur_simfs::{SectorHarm, SimFs};
 use larkspur_store::{Error, Options, Result, Store};
@@ -130,4 +130,24 @@ fn an_opening_replays_at_most_256_mib_of_a_follower_with_a_large_index() {
     drop(store);
     let (_, bytes) = read_bytes(&disk, || disk.open_store(options).unwrap());
     assert!(bytes < 256 * MIB + 2 * index_bytes, "{bytes}");
+}
+
+#[test]
+fn an_opening_does_not_read_small_codes_that_lie_scattered_among_large_ones() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let code = |at: u32, words| Bytes::from(at.to_be_bytes().repeat(words));
+    let mut import = store.import();
+    for at in 0..1_000 {
+        import.code(&code(at, 10)).unwrap();
+        import.code(&code(at, 20_000)).unwrap();
+    }
+    import.finish().unwrap();
+    store.close().unwrap();
+    let before = disk.reads();
+    let store = disk.open_store(Options::default()).unwrap();
+    assert!(disk.reads() - before < 200, "{}", disk.reads() - before);
+    for code in (0..1_000).map(|at| code(at, 10)) {
+        assert_eq!(store.reader().code(&keccak256(&code)), Ok(Some(code)));
+    }
 }
