@@ -1,6 +1,6 @@
 //! The part of the log that a scrub or a check reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::Result;
@@ -15,6 +15,7 @@ pub(crate) struct Extent {
     span: Range<LogPosition>,
     /// The bytes that it has of each file, in the span or before.
     files: BTreeMap<u32, Range<u64>>,
+    left_out: BTreeSet<u32>,
 }
 
 impl Extent {
@@ -35,7 +36,8 @@ impl Extent {
     }
 
     fn newest(log: &Log, mut bytes: u64) -> Result<Self> {
-        let mut extent = Self { span: LogPosition::default()..log.end(), files: BTreeMap::new() };
+        let span = LogPosition::default()..log.end();
+        let mut extent = Self { span, files: BTreeMap::new(), left_out: BTreeSet::new() };
         for (&number, file) in log.files().range(..=extent.span.end.file).rev() {
             let size = file.size()?;
             let first = size.saturating_sub(bytes);
@@ -49,10 +51,16 @@ impl Extent {
         Ok(extent)
     }
 
+    /// Takes the file with this `number` out of it.
+    pub(super) fn leave_out(&mut self, number: u32) {
+        self.files.remove(&number);
+        self.left_out.insert(number);
+    }
+
     /// Whether it has the record that starts `at` this place.
     pub(super) fn contains(&self, at: LogPosition) -> bool {
         if at >= self.span.start {
-            return at < self.span.end;
+            return at < self.span.end && !self.left_out.contains(&at.file);
         }
         self.files.get(&at.file).is_some_and(|bytes| bytes.start == 0)
     }

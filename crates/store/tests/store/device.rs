@@ -46,6 +46,9 @@ fn a_check_from_outside_fails_just_if_the_store_would_after_a_reboot_and_keeps_t
         let checked = Store::check_device(Arc::new(disk.clone()), Path::new(SimFs::STORE));
         let rebooted = verify(&without_unsynced(&disk), SimFs::STORE);
         assert_eq!(checked.is_ok(), rebooted.is_ok(), "{path:?}, {at}");
+        let by_parity =
+            Store::check_device_by_parity(Arc::new(disk.clone()), Path::new(SimFs::STORE));
+        assert_eq!(by_parity.is_ok(), rebooted.is_ok(), "{path:?}, {at}");
         verify(&disk, SimFs::STORE).unwrap();
         checked.is_err()
     };

@@ -1,12 +1,13 @@
 //! What a start after a crash reads does not grow with the store, and the scrub reads the rest in order.
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::Block;
 use larkspur_simfs::{SectorHarm, SimFs};
-use larkspur_store::{Error, Options, Result, Store};
+use larkspur_store::{Error, Options, ParityCheck, Result, Store};
 use larkspur_trie::{EMPTY_CODE, Proven};
 
 use crate::crashes::is_log;
@@ -150,4 +151,16 @@ fn an_opening_does_not_read_small_codes_that_lie_scattered_among_large_ones() {
     for code in (0..1_000).map(|at| code(at, 10)) {
         assert_eq!(store.reader().code(&keccak256(&code)), Ok(Some(code)));
     }
+}
+
+#[test]
+fn the_check_by_parity_reads_a_store_once_and_finds_what_parity_cannot_mend() {
+    let (disk, files) = large();
+    let check = || Store::check_device_by_parity(Arc::new(disk.clone()), Path::new(SimFs::STORE));
+    let (checked, bytes) = read_bytes(&disk, check);
+    assert!(checked == Ok(ParityCheck::default()) && bytes < 400 * MIB, "{checked:?}, {bytes}");
+    disk.harm_sector(&files[0], 8_192..12_288, SectorHarm::Zeros);
+    assert_eq!(check().unwrap().unlike_parity.len(), 1);
+    disk.harm_sector(&files[0], 100_000..200_000, SectorHarm::Zeros);
+    assert!(matches!(check(), Err(Error::Damaged(_))));
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use larkspur_store::{Audit, Error, OsFileSystem, Store};
+use larkspur_store::{Audit, Error, OsFileSystem, ParityCheck, Store};
 
 use crate::display::{STEPS, bar};
 use crate::store::{
@@ -23,11 +23,11 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         ensure_has_newest_state(store).with_context(|| {
             format!("the state of block {} is sound, but is not the newest", audit.header.number)
         })?;
-        report_parity(store)?;
         Ok(audit)
     })?;
     let datadir = args.source.datadir();
-    check_device(&datadir.state()).map_err(|error| report_damage(&datadir, error))?;
+    let checked = Store::check_device_by_parity(Arc::new(OsFileSystem), &datadir.state());
+    report_parity(&on_disk(checked).map_err(|error| report_damage(&datadir, error))?);
     report(audit)
 }
 
@@ -42,15 +42,18 @@ pub(crate) fn verify(store: &Store) -> Result<Audit> {
 
 /// Reads the store in `state` once more, past the page cache, which may hide damage until the next reboot.
 pub(crate) fn check_device(state: &Path) -> Result<()> {
-    match Store::check_device(Arc::new(OsFileSystem), state) {
+    on_disk(Store::check_device(Arc::new(OsFileSystem), state))
+}
+
+fn on_disk<T>(checked: larkspur_store::Result<T>) -> Result<T> {
+    match checked {
         Err(Error::Damaged(why)) => Err(DamagedOnDisk(why).into()),
         checked => checked.context("cannot read the store from the disk"),
     }
 }
 
 /// Warns of files that the next bad sector could cost data. The root is sound all the same.
-fn report_parity(store: &Store) -> Result<()> {
-    let check = store.check_parity().context("cannot read the store's parity from the disk")?;
+fn report_parity(check: &ParityCheck) {
     if !check.unlike_parity.is_empty() {
         note!(
             "warning: the disk has a bad sector in these files or in their parity: {}. Nothing is lost, and the node's scrub mends that",
@@ -63,7 +66,6 @@ fn report_parity(store: &Store) -> Result<()> {
             check.without_parity.len()
         );
     }
-    Ok(())
 }
 
 /// Prints what has been verified.
