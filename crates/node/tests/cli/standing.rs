@@ -276,3 +276,40 @@ fn commands_accept_a_node_without_its_block_log_after_a_restart_from_another_sto
         place.output(&format!("backup --datadir data --to copy{number}"));
     }
 }
+
+#[test]
+fn no_command_goes_by_a_block_that_a_restart_gave_up_after_the_loss_of_the_last_log_and_the_block_log()
+ {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    place.output("backup --datadir data --to other");
+    (20..23).for_each(|wei| set_balance(&place, "data", KEPT, wei));
+    node.stop();
+    let heir = place.output("key new e.key");
+    let restart = "network restart --network network.toml --datadir other --to network.toml";
+    place.output(&format!("{restart} --validator {heir}"));
+    place.write("changes.json", &json!([{ "address": KEPT, "balance": 77 }]).to_string());
+    let first = "block changes.json --network network.toml --datadir other --key e.key";
+    place.write("block.json", &place.output(first));
+    let other = place.start(&format!("{RUN} --datadir other"));
+    place.output("submit block.json --datadir other");
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    node.wait_for_block(2);
+    drop(node);
+    for path in files(&place.path("data/state")).into_keys() {
+        if path.file_stem() == Some("blocks".as_ref()) {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    lose_the_last_run(&place);
+
+    let node = place.start(RUN);
+    node.wait_for("no_peers");
+    for line in ["block changes.json", "export", "backup --to copy"] {
+        place.refuses(&format!("{line} --datadir data"), 1, &["damage", "block 2"]);
+    }
+    node.stop();
+    let node = place.start(&format!("{RUN} --peer {}", other.enode()));
+    node.wait_for_block(2);
+    assert_eq!(place.output("export --datadir data"), place.output("export --datadir other"));
+}

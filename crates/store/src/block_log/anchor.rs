@@ -7,7 +7,7 @@
 //! 3. Both fall only when `declared` is [given up](Anchor::given_up_for), and a signed header that was given up is named.
 //!
 //! The engine decides by parent hashes which header comes next, and whether a person or a root source has given one up.
-//! Formats 11 and 12 have the same three fields. Their third is never above the first, and so has no effect.
+//! Formats 11 and 12 have the first three fields. Their third is never above the first, and so has no effect.
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
@@ -22,6 +22,8 @@ pub(crate) struct Anchor {
     pub confirmed: Option<TrustedHeader>,
     /// The end of the chain that a person last had the node leave. Damage can set the store back to that chain.
     pub given_up: Option<TrustedHeader>,
+    /// How many chains a person has had the node leave, if any. Numbers fall at each, so only this orders two anchors.
+    pub chains_left: Option<u64>,
 }
 
 impl Anchor {
@@ -57,10 +59,13 @@ impl Anchor {
 
     /// The anchor of a store that leaves its chain for that of `header`.
     pub(crate) fn given_up_for(self, header: &TrustedHeader) -> Self {
+        let given_up = self.declared.filter(TrustedHeader::is_signed);
+        let one_more = given_up.as_ref().map(|_| self.chains_left.unwrap_or(0) + 1);
         Self {
             declared: Some(header.clone()),
             confirmed: self.confirmed.map(|_| header.clone()),
-            given_up: self.declared.filter(TrustedHeader::is_signed),
+            given_up,
+            chains_left: one_more.or(self.chains_left),
         }
     }
 

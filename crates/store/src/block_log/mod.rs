@@ -113,7 +113,8 @@ impl BlockLog {
             if let Some(confirmed) = floor.confirmed.clone() {
                 *floor = floor.clone().raised_to(&confirmed);
             }
-            let mut floor = floor.clone();
+            let new_chain = state.vows.anchor_after(floor);
+            let mut floor = new_chain.clone().unwrap_or_else(|| floor.clone());
             if state.vows.has_confirmed
                 && floor.confirmed.is_none()
                 && let Some(highest) = floor.declared.clone().or(declared.cloned())
@@ -143,7 +144,11 @@ impl BlockLog {
             {
                 format_10::remove(log.folder())?;
             }
-            unless_full(state.save(Kind::Checked, &[], &floor))
+            let is_saved = unless_full(state.save(Kind::Checked, &[], &floor))?;
+            if let Some(anchor) = new_chain.filter(|_| !is_saved) {
+                state.contents.ending.floor = anchor;
+            }
+            Ok(is_saved)
         })
     }
 
@@ -205,6 +210,8 @@ impl BlockLog {
                     state.source_notes = before;
                     return Err(error);
                 }
+                // Another caller returns at once when it sees these notes, and tells its client.
+                state.renew_vows(&self.folder)?;
             }
             *self.source_notes.lock() = notes;
             Ok(())
@@ -424,7 +431,7 @@ impl State {
 
     /// Brings their file up to date. If the disk is full, the next change tries again.
     fn renew_vows(&mut self, folder: &Folder) -> Result<()> {
-        let vows = Vows::new(self.has_confirmed(), self.source_notes.as_ref());
+        let vows = self.vows.renewed(&self.contents.ending.floor, self.source_notes.as_ref());
         if vows != self.vows && unless_full(vows.write(folder, self.files.identity))? {
             self.vows = vows;
         }

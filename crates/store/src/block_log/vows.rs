@@ -1,11 +1,12 @@
-//! A second copy of what clients have been told and no peer can tell the node again.
+//! A second copy of what clients have been told or a person has decided, and no peer can tell the node again.
 //!
 //! The block log's last floor has the same facts, and may be the only sound record of that log. The copy is written
 //! after that floor and before any client is told, and only when the facts change. So one bad sector or one lost file costs none of them.
+//! A new copy replaces the old one in one step, so a crash leaves two copies of all that was told.
 
 use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
 
-use super::{SourceNotes, Tagged};
+use super::{Anchor, SourceNotes, Tagged};
 use crate::Result;
 use crate::files::{
     Folder, Found, HEADER_BYTES, Header, LogPosition, Name, RecordKind, Records, Scanner,
@@ -22,12 +23,29 @@ pub(super) struct Vows {
     pub has_confirmed: bool,
     safe: Option<Tagged>,
     finalized: Option<Tagged>,
+    /// The anchor with which the node began its present chain, if a person has had it leave another.
+    new_chain: Option<Anchor>,
 }
 
 impl Vows {
-    pub(super) fn new(has_confirmed: bool, notes: Option<&SourceNotes>) -> Self {
-        let safe = notes.and_then(|notes| notes.safe);
-        Self { has_confirmed, safe, finalized: notes.and_then(|notes| notes.finalized) }
+    /// These, with what the block log's last `floor` and `notes` add.
+    pub(super) fn renewed(&self, floor: &Anchor, notes: Option<&SourceNotes>) -> Self {
+        let has_left_another = floor.chains_left > self.chains_left();
+        Self {
+            has_confirmed: self.has_confirmed || floor.confirmed.is_some(),
+            safe: notes.and_then(|notes| notes.safe),
+            finalized: notes.and_then(|notes| notes.finalized),
+            new_chain: if has_left_another { Some(floor.clone()) } else { self.new_chain.clone() },
+        }
+    }
+
+    fn chains_left(&self) -> Option<u64> {
+        self.new_chain.as_ref()?.chains_left
+    }
+
+    /// The anchor to go by, if damage has left the block log with a `floor` from before the node's present chain.
+    pub(super) fn anchor_after(&self, floor: &Anchor) -> Option<Anchor> {
+        self.new_chain.clone().filter(|_| self.chains_left() > floor.chains_left)
     }
 
     /// Those in the file, or none if it is missing or damaged.
@@ -52,9 +70,14 @@ impl Vows {
         }
         let mut records = Records::default();
         records.push(RecordKind::Floor, |out| self.encode(out));
-        let file = folder.create(Name::Vows)?;
-        file.write_at(&[&identity.encode()[..], &records.seal(identity.salt, START)].concat(), 0)?;
-        file.sync()?;
+        let bytes = [&identity.encode()[..], &records.seal(identity.salt, START)].concat();
+        let replace = || {
+            let file = folder.create(Name::VowsDraft)?;
+            file.write_at(&bytes, 0)?;
+            file.sync()?;
+            folder.rename(Name::VowsDraft, Name::Vows)
+        };
+        replace().inspect_err(|_| drop(folder.remove(Name::VowsDraft)))?;
         folder.sync()
     }
 
@@ -69,7 +92,7 @@ impl Vows {
     /// Gives `notes` back the tags that damage has cost them.
     pub(super) fn restore(&self, notes: &mut Option<SourceNotes>) {
         let number = |tag: Option<Tagged>| tag.map(|it| it.number);
-        let logged = Self::new(false, notes.as_ref());
+        let logged = notes.clone().unwrap_or_default();
         if number(self.finalized) > number(logged.finalized) {
             let notes = notes.get_or_insert_default();
             notes.finalized = self.finalized;

@@ -40,6 +40,8 @@ pub(crate) enum Name {
     Undo(u32),
     /// The second copy of what the block log's floor says that clients have been told.
     Vows,
+    /// The next such copy, until it is durable.
+    VowsDraft,
     /// A part of the header log. Numbers start at zero.
     Headers(u64),
     /// The headers that the sectors of that part have no room for.
@@ -98,6 +100,7 @@ impl Name {
             "proofs.pivots.older" => Self::OlderPivots,
             "reserve" => Self::Reserve,
             "vows" => Self::Vows,
+            "vows.draft" => Self::VowsDraft,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
             "submitted" => Self::Submitted,
@@ -134,6 +137,7 @@ impl fmt::Display for Name {
             Self::OlderPivots => f.write_str("proofs.pivots.older"),
             Self::Reserve => f.write_str("reserve"),
             Self::Vows => f.write_str("vows"),
+            Self::VowsDraft => f.write_str("vows.draft"),
             Self::BlockLog(number) => write!(f, "blocks.{number:08}"),
             Self::Undo(number) => write!(f, "undo.{number:08}"),
             Self::Headers(number) => write!(f, "headers.{number:08}"),

@@ -12,8 +12,9 @@ use larkspur_store::{
 };
 use larkspur_trie::EMPTY_ROOT;
 
-use crate::crashes::{CRASHES, ERRORS, crashed, without_unsynced};
+use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
 use crate::layout::next_header;
+use crate::validator::signed;
 use crate::world::{self, in_case};
 
 /// With these options about eight such blocks are kept, in four files.
@@ -327,6 +328,83 @@ fn no_bad_sector_or_lost_file_makes_a_store_or_its_backup_forget_what_clients_we
         // The opening has made the second copy again.
         disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
         assert_eq!(confirmed(&disk.open_store(options()).unwrap()), Some(3), "{harm}");
+    }
+}
+
+#[test]
+fn a_crash_while_a_tag_is_saved_and_then_one_harm_costs_nothing_that_clients_were_told() {
+    let chain = Chain::new(3);
+    let (disk, store) = chain.store_at(3);
+    let finalize = |number| {
+        let tag = Some(Tagged { number, hash: chain.header(number).hash() });
+        store.reader().change_source_notes(|notes| notes.finalized = tag).unwrap();
+    };
+    finalize(1);
+    let ((), moments) = disk.record(|| finalize(2));
+    for (at, moment) in moments.iter().enumerate() {
+        for way in 0..CRASHES.len() {
+            for (harm, disk) in with_one_harm(&crashed(moment, way, at)) {
+                let store = disk.open_store(options()).unwrap();
+                let finalized = store.reader().source_notes().finalized.map(|it| it.number);
+                assert!(finalized >= Some(1), "change {at}, crash {way}, {harm}");
+                assert!(confirmed(&store).is_some(), "change {at}, crash {way}, {harm}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_tag_whose_save_has_failed_at_any_call_is_given_only_once_it_has_two_copies() {
+    let chain = Chain::new(1);
+    let sound = chain.store_at(1).0;
+    let tag = Some(Tagged { number: 1, hash: chain.header(1).hash() });
+    let finalize = |store: &Store| store.reader().change_source_notes(|it| it.finalized = tag);
+    for call in 0..20 {
+        for errno in ERRORS {
+            let disk = sound.copy();
+            let store = disk.open_store(options()).unwrap();
+            disk.fail_after(call, errno);
+            let is_told = finalize(&store).or_else(|_| finalize(&store)).is_ok();
+            for (harm, disk) in with_one_harm(&without_unsynced(&disk)) {
+                let store = disk.open_store(options()).unwrap();
+                assert!(confirmed(&store).is_some(), "call {call}, {errno}, {harm}");
+                // A full disk takes the floor, for which room is set aside, and not the copy.
+                let needs_tag = is_told && ![Errno::NOSPC, Errno::DQUOT].contains(&errno);
+                let has_tag = store.reader().source_notes().finalized == tag;
+                assert!(has_tag || !needs_tag, "call {call}, {errno}, {harm}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_the_last_log_and_of_any_of_the_block_log_brings_back_no_chain_that_was_given_up() {
+    let header = |number, timestamp_ms| {
+        signed(Header { number, timestamp_ms, root: EMPTY_ROOT, ..Header::default() })
+    };
+    let confirm = |store: &mut Store, header: &TrustedHeader| {
+        store.declare(header.clone()).unwrap();
+        store.save_submitted(&Submitted { header: header.clone(), block: Bytes::new() }).unwrap();
+    };
+    let sound = SimFs::default();
+    confirm(&mut sound.open_store(options()).unwrap(), &header(9, 0));
+    for new in [header(5, 1), header(5, 2), header(3, 3)] {
+        let before = sound.copy();
+        confirm(&mut sound.open_store(options()).unwrap(), &new);
+        for has_older_floor in [false, true] {
+            let disk = without_unsynced(&sound);
+            disk.replace(&disk.files().into_iter().rfind(|it| is_log(it)).unwrap(), None);
+            disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
+            for path in before.block_log_files().iter().filter(|_| has_older_floor) {
+                disk.replace(path, Some(before.read(path)));
+            }
+            disk.repair_store(options()).unwrap();
+            for read_only in [true, false, false] {
+                let store = disk.open_store(Options { read_only, ..options() }).unwrap();
+                assert_eq!(store.lost_base().or(store.base()).as_ref(), Some(&new));
+                assert_eq!(store.submitted().unwrap().unwrap().header, new);
+            }
+        }
     }
 }
 
