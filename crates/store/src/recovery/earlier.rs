@@ -69,15 +69,18 @@ impl Reach {
         header.hash() == self.goal.hash() || Some(header.hash()) == self.under_heal
     }
 
+    /// Whether `header` is the goal, or saved blocks lead from it to the goal.
+    pub(super) fn leads_on_from(&self, header: &TrustedHeader) -> bool {
+        self.starts.contains(&header.hash())
+    }
+
     /// The last state before each of the `damaged` places that is within reach, newest first.
     pub(crate) fn states_before(
         &self,
         log: &Log,
         damaged: &BTreeSet<LogPosition>,
     ) -> Result<Vec<BaseMark>> {
-        states_before(log, damaged, |base| {
-            self.starts.contains(&base.hash()) || self.may_end_at(base)
-        })
+        states_before(log, damaged, |base| self.leads_on_from(base) || self.may_end_at(base))
     }
 
     /// The last state before all `damaged` places, if a heal has led on from there and it may be kept under that.
@@ -91,9 +94,8 @@ impl Reach {
         };
         let mark =
             states_before(log, &BTreeSet::from([*first]), |base| base.number >= least)?.pop();
-        let is_under_heal = |base: &TrustedHeader| {
-            base.number < self.goal.number && !self.starts.contains(&base.hash())
-        };
+        let is_under_heal =
+            |base: &TrustedHeader| base.number < self.goal.number && !self.leads_on_from(base);
         Ok(mark.filter(|mark| mark.note.base.as_ref().is_some_and(is_under_heal)))
     }
 }

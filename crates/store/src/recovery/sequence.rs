@@ -358,6 +358,11 @@ impl Steps<'_> {
         if debts.is_empty() && last.is_some_and(|header| header.root == root) {
             return Ok(true);
         }
+        // A complete store goes on only by the children of its base, which may be a twin store's.
+        let whole = replayed.meta.position.base().filter(|it| it.root == root && debts.is_empty());
+        if whole.is_some_and(|base| !reach.leads_on_from(base)) {
+            return Ok(false);
+        }
         let root_after = |blocks: &[_]| root_of_pages_after(self.options, shared, &debts, blocks);
         Ok(blocks_that_restore(&reach.goal, &shared.blocks, root_after)?.is_some())
     }

@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use alloy_primitives::{B256, U256};
+use larkspur_chain::AccountState;
 use larkspur_simfs::{SectorHarm, SimFs};
 use larkspur_store::{Error, FileSystem, Options, ParityCheck, Store};
-use larkspur_trie::Proven;
+use larkspur_trie::{EMPTY_CODE, Proven};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
@@ -275,6 +277,44 @@ fn the_parity_of_another_store_or_of_a_twin_mends_nothing() {
         scrub(&store);
         assert_all_has_parity(&store);
         assert!(ours.read(path) == sound);
+    }
+}
+
+/// Its header and its records are all in that sector, so nothing else in the file tells its parity from a twin's.
+#[test]
+fn the_parity_of_a_twin_costs_no_confirmed_block_in_a_file_of_one_sector() {
+    let confirm = |validator: &mut Validator, nonce| {
+        let state = AccountState { nonce, balance: U256::ZERO, code_hash: EMPTY_CODE };
+        validator.confirm(|world| world.set(&[(B256::repeat_byte(1), Some(state))], &[]));
+    };
+    let twin = |nonce, goes_on: bool| {
+        let first = Validator::new(World::sized(0, 4, 0), validator::options());
+        let mut validator = first.restart().0;
+        confirm(&mut validator, nonce);
+        let path = validator.disk.files().into_iter().rfind(|it| is_log(it)).unwrap();
+        validator = validator.restart().0;
+        if goes_on {
+            confirm(&mut validator, nonce + 1);
+        }
+        (validator, path)
+    };
+    // The twin's file is shorter, as long, or longer.
+    for nonce in [1, 1_000, u64::MAX / 2] {
+        for goes_on in [false, true] {
+            let ((ours, path), (theirs, _)) = (twin(2_000, goes_on), twin(nonce, goes_on));
+            let size = ours.disk.size(&path);
+            assert!(size <= ours.options.parity_sector_bytes());
+            for harm in SectorHarm::ALL {
+                in_case(format_args!("nonce {nonce}, goes on: {goes_on}, {harm:?}"), || {
+                    let disk = ours.disk.copy();
+                    for parity in theirs.disk.parity_of(&path) {
+                        disk.replace(&parity, Some(theirs.disk.read(&parity)));
+                    }
+                    disk.harm_sector(&path, 0..size, harm);
+                    ours.assert_has_confirmed_root(&validator::recover(&disk, &ours.options, None));
+                });
+            }
+        }
     }
 }
 
