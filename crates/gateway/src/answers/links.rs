@@ -160,8 +160,11 @@ impl Chain<'_> {
                 && self.has_ethereums_headers()
             {
                 lowest_asked = at.saturating_sub(HEADERS_AT_ONCE - 1).max(number + 1);
-                let numbers = (lowest_asked..=at).rev();
-                self.fetch_headers(numbers.map(|it| (BY_NUMBER, by_number(it))).collect())?;
+                // The first is asked for by its hash, so even a round that takes all of a call's time gets further.
+                let below = (lowest_asked..at).rev().map(|it| (BY_NUMBER, by_number(it)));
+                self.fetch_headers(
+                    iter::once((BY_HASH, json!([hash, false]))).chain(below).collect(),
+                )?;
             }
             hash = self.link(hash)?.parent_hash;
             at -= 1;
@@ -179,23 +182,25 @@ impl Chain<'_> {
         hashes.iter().map(|hash| self.link(*hash)).collect()
     }
 
-    /// Keeps each header that these calls give under its own hash. One of another chain is never looked up.
+    /// Keeps each header that these calls give under its own hash, even if another call fails. One of another chain is never looked up.
     fn fetch_headers(&self, calls: Vec<(&'static str, Value)>) -> Result<()> {
         if calls.is_empty() {
             return Ok(());
         }
+        let mut outcome = Ok(());
         for result in self.source()?.texts(calls) {
-            let text = match result.map_err(AnswerError::from) {
-                Err(failure) if failure.may_be_one_backends() => continue,
-                result => result?,
-            };
-            if let Some(link) =
-                serde_json::from_str(text.get()).ok().and_then(|it| Link::hashed(&it))
-            {
-                self.caches.headers.keep(link.hash, link);
+            match result.map_err(AnswerError::from) {
+                Ok(text) => {
+                    let block = serde_json::from_str(text.get()).unwrap_or_default();
+                    if let Some(link) = Link::hashed(&block) {
+                        self.caches.headers.keep(link.hash, link);
+                    }
+                }
+                Err(failure) if failure.may_be_one_backends() => {}
+                Err(failure) => outcome = outcome.and(Err(failure)),
             }
         }
-        Ok(())
+        outcome
     }
 }
 

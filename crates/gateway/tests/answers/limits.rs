@@ -200,3 +200,33 @@ fn proved_blocks_are_kept_only_within_the_bound() {
         assert_eq!(source.calls.take().is_empty(), keeps_all);
     }
 }
+
+/// Gives headers by number from `by_number`, and lets each round through only as far as `calls_left` allows.
+struct Hurried<'a> {
+    chain: &'a Model,
+    by_number: &'a Model,
+    calls_left: std::cell::Cell<usize>,
+}
+
+impl Upstream for Hurried<'_> {
+    fn call(&self, method: &'static str, params: Value) -> Result<Value, SourceError> {
+        self.calls_left.set(self.calls_left.get().checked_sub(1).ok_or(SourceError::OutOfTime)?);
+        let model = if method == "eth_getBlockByNumber" { self.by_number } else { self.chain };
+        Ok(model.clone().result(method, &params).unwrap())
+    }
+}
+
+#[test]
+fn each_attempt_at_an_old_hash_gets_further_however_few_calls_it_has_time_for() {
+    let (chain, other) = (chain_of(CHAIN_ID, 40), chain_of(CHAIN_ID + 1, 40));
+    for by_number in [&chain, &other] {
+        for calls in [1, 5, 16] {
+            let node = Node::at(&chain);
+            let attempt = |_| {
+                let source = Hurried { chain: &chain, by_number, calls_left: calls.into() };
+                node.with(&source, |it| it.hash_at(2)).ok()
+            };
+            assert_eq!((0..40).find_map(attempt), Some(chain.blocks[2].hash), "{calls} calls");
+        }
+    }
+}
