@@ -127,6 +127,9 @@ pub enum Error {
     /// A record does not say where its node is.
     #[error("the record `{0}` has no IP address or no port")]
     RecordWithoutAddress(String),
+    /// A peer that is to be added could never be dialled.
+    #[error("the address {0} lies outside --netrestrict")]
+    NotAllowed(IpAddr),
     /// The port is in use, or the address is not ours.
     #[error("cannot listen for peers on {addr}")]
     Listen {

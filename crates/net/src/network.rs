@@ -296,6 +296,7 @@ impl NetworkHandle {
 
     /// Adds a [static peer](Config::static_peers), or gives one a new address.
     pub fn add_peer(&self, url: NodeUrl) -> Result<(), Error> {
+        self.discovery.static_peers.ensure_is_allowed(&url)?;
         self.discovery.static_peers.add(url)
     }
 

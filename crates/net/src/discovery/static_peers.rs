@@ -41,10 +41,16 @@ impl StaticPeers {
         )
     }
 
-    /// Adds a peer, or gives it a new address.
-    pub(crate) fn add(self: &Arc<Self>, url: NodeUrl) -> Result<(), Error> {
-        let id = url.node_id();
-        let enode = match url {
+    /// Fails if `url` has an address outside the allowed subnets. A name may yet lead to any address.
+    pub(crate) fn ensure_is_allowed(&self, url: &NodeUrl) -> Result<(), Error> {
+        match self.enode(url.clone())?.contact().map(|contact| contact.addr.ip()) {
+            Some(ip) if !self.hub.config.allows(ip) => Err(Error::NotAllowed(ip)),
+            _ => Ok(()),
+        }
+    }
+
+    fn enode(&self, url: NodeUrl) -> Result<Enode, Error> {
+        Ok(match url {
             NodeUrl::Enode(enode) => enode,
             NodeUrl::Record(record) => {
                 let text = record.to_base64();
@@ -52,7 +58,13 @@ impl StaticPeers {
                 let contact = node.contact().ok_or(Error::RecordWithoutAddress(text))?;
                 Enode::new(contact, node.queryable().map_or(0, |it| it.addr().port()))
             }
-        };
+        })
+    }
+
+    /// Adds a peer, or gives it a new address.
+    pub(crate) fn add(self: &Arc<Self>, url: NodeUrl) -> Result<(), Error> {
+        let id = url.node_id();
+        let enode = self.enode(url)?;
         let mut lookups = self.lookups.lock();
         if let Some(contact) = enode.contact() {
             self.keep(contact);

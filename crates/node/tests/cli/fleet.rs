@@ -79,6 +79,9 @@ fn a_peer_outside_the_allowed_subnets_is_named_as_that() {
     place.refuses(&format!("{RUN} --netrestrict 10.0.0.1"), 2, &["10.0.0.0/8"]);
     let node = place.start(&format!("{RUN} --netrestrict 127.9.0.0/16,fd00::/8 --peer {enode}"));
     advises(&says(&node, "no_peers", "outside --netrestrict"), "--netrestrict");
+    let token = place.output("key token --datadir data");
+    let error = admin(&node, &token, "admin_addPeer", &enode)["error"].take();
+    assert!(error["message"].to_string().contains("outside --netrestrict"), "{error}");
 }
 
 #[test]
