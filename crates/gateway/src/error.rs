@@ -54,6 +54,11 @@ pub enum SourceError {
         "has another block 0 than the chain of the network file: `larkspur network from-source` writes the file of its own"
     )]
     OtherGenesis,
+    #[error(
+        "does not have block {0}, and no later block shows which chain its head is of. If each --root-source \
+         URL is one machine that the operator trusts, --trust-root-source has the node take its word"
+    )]
+    UnknownChain(u64),
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

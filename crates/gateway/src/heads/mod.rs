@@ -57,6 +57,8 @@ pub struct FollowerConfig {
     pub chain_id: u64,
     /// The hash that its block 0 must have, if that is known.
     pub genesis: Option<B256>,
+    /// Whether the operator has stated that each source is one machine that they trust.
+    pub trusts_source: bool,
     /// The time from one block to the next.
     pub root_interval: Duration,
     /// How many of the newest headers the node can use.
@@ -133,6 +135,7 @@ impl Follower {
                 given_from: None,
                 window: config.window,
                 genesis: config.genesis,
+                trusts_source: config.trusts_source,
             },
             noted_head: None,
             sources: (0..config.sources).map(|_| Source::new(claim.clone())).collect(),

@@ -217,9 +217,10 @@ impl Source {
             self.stance = Stance::Differs;
         }
         // The reason for a refused head stays while the next one is linked.
-        use SourceError::{LeavesFinalized, OtherChain, OtherGenesis};
-        self.complaint
-            .take_if(|it| !matches!(it, LeavesFinalized(..) | OtherChain { .. } | OtherGenesis));
+        use SourceError::{LeavesFinalized, OtherChain, OtherGenesis, UnknownChain};
+        self.complaint.take_if(|it| {
+            !matches!(it, LeavesFinalized(..) | OtherChain { .. } | OtherGenesis | UnknownChain(_))
+        });
         self.named = Some(walk.head.header.hash());
         self.walk = Some(walk);
         self.walk_began_at = now;
@@ -304,7 +305,12 @@ impl Source {
         if may_leave_gap && self.run.is_some_and(|run| run.lower == block) {
             return true;
         }
-        self.complaint = Some(failure.clone());
+        self.complaint = Some(match failure {
+            SourceError::Lacks(number) if walk.may_prove_foreign() => {
+                SourceError::UnknownChain(*number)
+            }
+            failure => failure.clone(),
+        });
         self.is_suspect = true;
         self.run = Some(walk.run());
         self.drop_walk();

@@ -22,7 +22,12 @@ pub struct FollowerStatus {
 impl Follower {
     /// Where it stands now.
     pub fn status(&self, now: Duration) -> FollowerStatus {
-        let trouble = |it: &Source| it.failure.clone().or_else(|| it.complaint.clone());
+        let trouble = |it: &Source| match (&it.failure, &it.complaint) {
+            (Some(SourceError::Lacks(_)), Some(why @ SourceError::UnknownChain(_))) => {
+                Some(why.clone())
+            }
+            (failure, complaint) => failure.clone().or_else(|| complaint.clone()),
+        };
         let walks = self.sources.iter().filter_map(|source| {
             let walk = source.walk.as_ref()?;
             Some((source.walk_began_at, walk.head.header.number - walk.lowest.number))

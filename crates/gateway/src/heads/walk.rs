@@ -4,7 +4,8 @@
 //! If there is a floor, the walk goes on until it meets the floor's height or a known descendant, however far that is.
 //!
 //! Without a floor the head may be of another chain, since another backend may have given the chain id. So the walk then
-//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0.
+//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0. Only an operator's
+//! word that each source is one machine spares that.
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ pub(super) struct Own {
     pub given_from: Option<u64>,
     pub window: u64,
     pub genesis: Option<B256>,
+    pub trusts_source: bool,
 }
 
 impl Own {
@@ -38,10 +40,9 @@ impl Own {
         self.canonical.has(block) || self.held.iter().any(|it| BlockRef::of(it) == block)
     }
 
-    /// Whether a head may be taken that nothing has shown to be of our chain. A node without a state takes its source's
-    /// word, and so does one whose chain's headers cannot be hashed.
+    /// Whether the head of `walk` may be taken without a link to our blocks.
     pub(super) fn may_leave_gap(&self, walk: &Walk) -> bool {
-        self.canonical.floor().is_none() && (!walk.may_prove_foreign() || self.held.is_empty())
+        self.canonical.floor().is_none() && !walk.may_prove_foreign()
     }
 
     /// Whether the parent of `child` may lead to a block that the node has, and can still use under this `head`.
@@ -98,14 +99,10 @@ pub(super) enum Progress {
 /// What a walk has found out about the chain of its head.
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
-    /// Neither the head nor the node's own block can be hashed, so nothing can be shown.
-    Unprovable,
-    /// It has passed no block with transactions.
+    /// No block so far has shown it.
     Unknown,
     /// The transactions of this block may show it.
     Witness(BlockRef),
-    /// They did not, so only parent hashes can.
-    Unsigned,
     Chain(u64),
 }
 
@@ -133,8 +130,9 @@ pub(super) struct Walk {
 
 impl Walk {
     pub(super) fn new(head: Head, is_child: bool, own: &Own, now: Duration) -> Self {
-        let is_provable =
-            head.is_hashed || own.held.last().is_some_and(|it| Head::of_store(it).is_hashed);
+        // One machine's chain id is that of its head.
+        let origin =
+            if own.trusts_source { Origin::Chain(head.header.network) } else { Origin::Unknown };
         Self {
             is_child,
             lowest: BlockRef::of(&head.header),
@@ -144,7 +142,7 @@ impl Walk {
             hashes: vec![head.header.hash()],
             fetched: vec![head.header.clone()],
             is_above_floor: false,
-            origin: if is_provable { Origin::Unknown } else { Origin::Unprovable },
+            origin,
             shortcut: None,
             revision: own.canonical.revision,
             head,
@@ -153,7 +151,7 @@ impl Walk {
 
     /// Whether the rest of it may show that its head is of another chain.
     pub(super) fn may_prove_foreign(&self) -> bool {
-        ![Origin::Unprovable, Origin::Chain(self.head.header.network)].contains(&self.origin)
+        self.origin != Origin::Chain(self.head.header.network)
     }
 
     pub(super) fn run(&self) -> Run {
@@ -186,7 +184,7 @@ impl Walk {
         if let Some(witness) = self.wanted_witness()
             && let Some(answer) = answers.pop()
         {
-            self.origin = chain_id_in(answer, witness)?.map_or(Origin::Unsigned, Origin::Chain);
+            self.origin = chain_id_in(answer, witness)?.map_or(Origin::Unknown, Origin::Chain);
             return Ok(());
         }
         let chain_id = self.head.header.network;
@@ -252,7 +250,7 @@ impl Walk {
             if self.is_collecting {
                 self.branch.push(header.clone());
             }
-            if self.origin == Origin::Unknown && has_transactions(header) {
+            if self.origin == Origin::Unknown && header.number > 0 && has_transactions(header) {
                 self.origin = Origin::Witness(self.lowest);
             }
             let Some(parent) = BlockRef::parent_of(header) else {

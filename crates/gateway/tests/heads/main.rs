@@ -63,6 +63,8 @@ struct Record {
 struct Run {
     /// Whether clients ask for tags. If not, there is never a floor.
     has_tags: bool,
+    /// That of the network file, if it has one.
+    genesis: Option<B256>,
     rng: ChaCha8Rng,
     world: World,
     sources: Vec<Source>,
@@ -86,9 +88,12 @@ impl Run {
         let source = |_| Source { backends: vec![Backend::Good], round: None, good_since: Some(0) };
         let sources: Vec<_> = (0..rng.random_range(1..=3)).map(source).collect();
         let world = World::new();
+        // A floor shows another chain's head without it.
+        let genesis = (!has_tags).then(|| world.history[0].head.hash);
         let mut run = Self {
             has_tags,
-            follower: Self::start(&world, sources.len(), FollowerNotes::default(), Vec::new()),
+            genesis,
+            follower: Self::start(genesis, sources.len(), FollowerNotes::default(), Vec::new()),
             rng,
             world,
             sources,
@@ -117,7 +122,7 @@ impl Run {
     }
 
     fn start(
-        world: &World,
+        genesis: Option<B256>,
         sources: usize,
         notes: FollowerNotes,
         held: Vec<TrustedHeader>,
@@ -125,7 +130,8 @@ impl Run {
         let root_interval = STEP * STEPS_A_SECOND;
         let config = FollowerConfig {
             chain_id: CHAIN_ID,
-            genesis: Some(world.history[0].head.hash),
+            genesis,
+            trusts_source: false,
             root_interval,
             window: WINDOW,
             sources,
@@ -139,7 +145,7 @@ impl Run {
             self.world.tick(&mut self.rng);
         }
         self.follower =
-            Self::start(&self.world, self.sources.len(), self.saved.clone(), self.held.clone());
+            Self::start(self.genesis, self.sources.len(), self.saved.clone(), self.held.clone());
         self.sources.iter_mut().for_each(|source| source.round = None);
         self.given.clear();
         self.head = None;
@@ -147,7 +153,7 @@ impl Run {
         self.caught_up_at = second;
     }
 
-    /// A source is trusted for its head. So only a floor can tell a rebel's head, and only a node that has a state can
+    /// A source is trusted for its head. So only a floor can tell a rebel's head, and only a floor or the genesis can
     /// tell a foreign one whose chain id another backend gave. Those backends come no sooner.
     fn change_backends(&mut self, second: u32) {
         let floor = self.record.finalized.filter(|floor| floor.number > 0);
@@ -168,7 +174,7 @@ impl Run {
                 vec![Backend::Good, late, Backend::Lying, Backend::Limited, Backend::Down];
             if floor.is_some() {
                 kinds.extend([Backend::Rebel, Backend::Foreign]);
-            } else if !self.has_tags && !self.held.is_empty() {
+            } else if self.genesis.is_some() {
                 kinds.extend([Backend::Foreign; 2]);
             }
             let count = self.rng.random_range(0..=3);
@@ -338,8 +344,7 @@ fn a_seed_gives_the_same_run_twice() {
 
 #[test]
 fn a_head_is_not_noted_for_the_disk_before_its_chain_id_is_checked() {
-    let mut follower =
-        Run::start(&World::new(), 1, FollowerNotes::default(), Vec::new()).into_inner();
+    let mut follower = Run::start(None, 1, FollowerNotes::default(), Vec::new()).into_inner();
     let hash = B256::repeat_byte(9);
     let head = json!({ "number": "0x9", "hash": hash, "parentHash": hash, "stateRoot": hash, "timestamp": "0x9" });
     for answer in [head, json!("0x8")] {

@@ -17,7 +17,9 @@ fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandone
     place.write("network.toml", "id = 7\nroot_interval = '10s'\nretained_roots = 8");
     let root = common::genesis(&place.path("data/state")).root();
     source.add(&[(0xa1, 0xa0, root)]);
-    let node = place.start(&format!("{RUN} --root-source {} --fresh-intervals 1000", source.url));
+    // Only a trusted source's head is taken without a block that shows its chain.
+    let flags = "--fresh-intervals 1000 --trust-root-source";
+    let node = place.start(&format!("{RUN} --root-source {} {flags}", source.url));
     node.wait_for_block(1);
     source.add(&[(0xa2, 0xa1, root)]);
     node.wait_for_block(2);
@@ -81,11 +83,11 @@ fn an_abandoned_block_with_a_root_of_its_own_is_not_read_by_its_number() {
     place.write("network.toml", "id = 7\nroot_interval = '10s'\nretained_roots = 8");
     let first = common::genesis(&place.path("data/state")).root();
     let second = common::advance(&mut common::genesis(&place.path("peer/state"))).0.root;
-    theirs.add(&[(0xa2, 0xa1, second)]);
+    theirs.add(&[(0xa0, 0, first), (0xa1, 0xa0, first), (0xa2, 0xa1, second)]);
     let peer = place.start(&format!("{RUN} --datadir peer --root-source {}", theirs.url));
     let enode = peer.wait_for("following")["enode"].as_str().unwrap().to_owned();
 
-    ours.add(&[(0xa1, 0xa0, first)]);
+    ours.add(&[(0xa0, 0, first), (0xa1, 0xa0, first)]);
     let node = place.start(&format!("{RUN} --root-source {} --peer {enode}", ours.url));
     node.wait_for_block(1);
     ours.add(&[(0xa2, 0xa1, second)]);

@@ -86,6 +86,7 @@ pub(super) fn start(
     let config = FollowerConfig {
         chain_id: network.id,
         genesis: Description::of(network).genesis,
+        trusts_source: settings.source.trust_root_source,
         root_interval: network.root_interval,
         window: network.retained_roots.into(),
         sources: sources.count(),
@@ -98,6 +99,7 @@ pub(super) fn start(
     let keep_saving = move || {
         while woken.recv().is_ok() {
             save_notes(&saver).ok();
+            saver.forks.save().ok();
         }
     };
     thread::Builder::new().name("source-notes".into()).spawn(keep_saving)?;

@@ -246,12 +246,12 @@ fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all
             source.blocks.lock().push(json!({
                 "number": U64::from(number),
                 "hash": hash(number),
-                "parentHash": hash(number - 1),
+                "parentHash": hash(number.saturating_sub(1)),
                 "stateRoot": root,
                 "timestamp": U64::from(Now::unix_ms() / 1_000 - LATE_SECONDS),
             }));
         };
-        add(1);
+        (0..=1).for_each(add);
         let node = place.start(&format!("{RUN} --root-source {}", source.url));
         let mut statuses = (2..300).map(|number| {
             // The chain's own pace.

@@ -265,6 +265,58 @@ fn a_head_whose_transactions_are_of_another_chain_is_refused_at_a_first_start_an
     proved.mine(&[]);
 }
 
+/// An empty node whose source gives the chain id 7, and the blocks of `chain` from number `oldest` on.
+fn join_from(chain: Model, oldest: u64, is_hashed: bool, flags: &str) -> Sourced {
+    let (place, source) = (Place::new(), Source::start());
+    place.write("network.toml", NETWORK);
+    serve(&source, &Arc::new(Mutex::new(chain)), move |method, _, reply| {
+        let number = reply["result"]["number"].as_str().map(|it| it.parse::<U64>().unwrap());
+        if method == "eth_chainId" {
+            reply["result"] = json!("0x7");
+        } else if number.is_some_and(|it| it < U64::from(oldest)) {
+            reply["result"] = Value::Null;
+        } else if number.is_some() && !is_hashed {
+            reply["result"]["requestsHash"] = json!(B256::ZERO);
+        }
+    });
+    let node = place.start(&format!("{RUN} --root-source {} {flags}", source.url));
+    Sourced { node, source, place, root: B256::ZERO }
+}
+
+/// Only its block 2 is signed for a chain. Block 20 has a transaction that is valid on any, and its head is 50.
+fn idle_chain(id: u64) -> Model {
+    let mut chain = Model::new(id, Header::default());
+    for number in 1..=50 {
+        let nonce = [(2, 0), (20, 3)].into_iter().find(|(at, _)| *at == number);
+        chain.mine(&Vec::from_iter(nonce.map(|(_, nonce)| sign(id, 1, nonce, 0))));
+    }
+    chain
+}
+
+#[test]
+fn an_empty_node_takes_no_head_of_another_idle_chain_whether_or_not_its_headers_hash() {
+    for is_hashed in [true, false] {
+        for (id, head) in [(8, Value::Null), (7, json!(50))] {
+            let it = join_from(idle_chain(id), 1, is_hashed, "");
+            let status = it.node.wait_until("a head or its refusal", |it| {
+                !it["head"].is_null() || it["reason"].to_string().contains("on chain 8")
+            });
+            assert_eq!(status["head"], head, "chain {id}, is hashed: {is_hashed}");
+        }
+    }
+}
+
+#[test]
+fn a_head_whose_chain_no_block_shows_is_taken_only_from_a_trusted_source() {
+    let it = join_from(idle_chain(7), 10, true, "");
+    let status = it.node.wait_until("a head or its refusal", |it| {
+        !it["head"].is_null() || it["reason"].to_string().contains(FLAG)
+    });
+    assert_eq!(status["head"], Value::Null);
+    let it = join_from(idle_chain(7), 10, true, FLAG);
+    it.node.wait_until("the head", |status| status["head"] == 50);
+}
+
 #[test]
 fn a_source_that_limits_the_addresses_of_a_filter_costs_no_log() {
     for flags in ["", FLAG] {
