@@ -20,6 +20,9 @@ use serde_json::{Value, json};
 /// Only a test that fails waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Names a peer whose URL leads into discovery, as an operator's does. The URL follows without a space.
+pub(crate) const PLAIN_PEER: &str = "LARKSPUR_PEER=";
+
 /// A folder with `network.toml` in it.
 pub(crate) struct Place(tempfile::TempDir);
 

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use crate::RUN;
 use crate::handovers::{extend, write_edited};
-use crate::harness::{Place, Running};
+use crate::harness::{PLAIN_PEER, Place, Running};
 use crate::validating::{KEPT, make_block, network, set_balance};
 
 const DAY: Duration = Duration::from_secs(86_400);
@@ -95,6 +95,17 @@ fn the_manual_restarts_a_network_that_stood_still_for_longer_than_its_trust_peri
 
 #[test]
 fn the_manual_restarts_a_network_with_two_histories_and_the_proof_does_not_halt_it_again() {
+    restart_after_two_histories(start_beside);
+}
+
+#[test]
+fn the_manual_restarts_a_network_with_two_histories_whose_nodes_find_each_other_by_discovery() {
+    restart_after_two_histories(|place, datadir, peer| {
+        place.start(&format!("{RUN} --datadir {datadir} {PLAIN_PEER}{}", peer.enode()))
+    });
+}
+
+fn restart_after_two_histories(start_beside: fn(&Place, &str, &Running) -> Running) {
     let (place, first) = network();
     place.output("backup --datadir data --to thief");
     hand_over(&place, &first, Duration::ZERO);

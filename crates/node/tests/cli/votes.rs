@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::RUN;
 use crate::handovers::{extend, write_edited};
-use crate::harness::{Place, Running, wait_until};
+use crate::harness::{PLAIN_PEER, Place, Running, wait_until};
 use crate::validating::{KEPT, SUBMIT, make_block, network, set_balance};
 
 const BLOCK: &str = "block changes.json --datadir data";
@@ -88,6 +88,16 @@ impl Validator<'_> {
 
 #[test]
 fn no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_stands_still() {
+    go_through_old_disks_pauses_and_restarts("--peer ");
+}
+
+#[test]
+fn no_number_is_signed_twice_under_those_faults_when_the_peers_url_leads_into_discovery() {
+    go_through_old_disks_pauses_and_restarts(PLAIN_PEER);
+}
+
+/// The node's peer is named by its URL after `flag`.
+fn go_through_old_disks_pauses_and_restarts(flag: &str) {
     let (place, node) = network();
     let mut validator = Validator { place: &place, confirmed: 0 };
     wait_until("block 1", || validator.try_block());
@@ -99,7 +109,7 @@ fn no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_st
     place.output("backup --datadir data --to other");
     let start_peer = || place.start(&format!("{RUN} --datadir other"));
     let mut peer = start_peer();
-    let mut node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+    let mut node = place.start(&format!("{RUN} {flag}{}", peer.enode()));
     validator.go_on([&node, &peer]);
 
     for (has_old_disk, stands_still, pauses_peer) in
@@ -115,7 +125,7 @@ fn no_number_is_signed_twice_under_old_disks_pauses_restarts_and_a_chain_that_st
             drop(peer);
             peer = start_peer();
         }
-        let run = format!("{RUN} --peer {}", peer.enode());
+        let run = format!("{RUN} {flag}{}", peer.enode());
         if pauses_peer {
             peer.signal(Signal::STOP);
         }
