@@ -77,6 +77,12 @@ pub enum ProposalError {
         "this node has not caught up: it is behind, or no peer has answered since it started, was paused or lost its peers"
     )]
     NotCaughtUp,
+    /// The node has a proof of two chains.
+    #[error("this node has halted, since the validators have signed two chains; see its status")]
+    Halted,
+    /// The proposal or the state is from a node that no longer runs. Its block can be proposed to another.
+    #[error("the node that this is from has stopped; propose the block again on a running node")]
+    Stopped,
     /// The node's disk failed. The node mends damage by itself.
     #[error(transparent)]
     Store(#[from] larkspur_store::Error),
@@ -92,6 +98,7 @@ pub struct Proposals {
     /// It has no room, so a plan is sent only at a moment when the writer takes it.
     plans: (Sender<Plan>, Receiver<Plan>),
     has_caught_up: AtomicBool,
+    has_stopped: AtomicBool,
     limit_bytes: usize,
     /// The size of each open proposal.
     open: Arc<Mutex<Vec<usize>>>,
@@ -110,6 +117,7 @@ impl Proposals {
             network,
             plans: crossbeam_channel::bounded(0),
             has_caught_up: AtomicBool::new(false),
+            has_stopped: AtomicBool::new(false),
             limit_bytes: (memory_bytes / MEMORY_DIVISOR) as usize,
             open: Arc::default(),
         }
@@ -124,6 +132,14 @@ impl Proposals {
         self.has_caught_up.store(has_caught_up, SeqCst);
     }
 
+    pub(crate) fn stop(&self) {
+        self.has_stopped.store(true, SeqCst);
+    }
+
+    fn ensure_is_running(&self) -> Result<()> {
+        if self.has_stopped.load(SeqCst) { Err(ProposalError::Stopped) } else { Ok(()) }
+    }
+
     /// The newest block whose state the node holds, however old that block is.
     pub(crate) fn head(&self) -> Result<TrustedHeader> {
         let head = self.reader()?.latest().map(|(header, _)| header);
@@ -134,6 +150,10 @@ impl Proposals {
     pub(crate) fn wait_until_caught_up(&self, timeout: Duration) -> Result<TrustedHeader> {
         let started = Instant::now();
         while !self.has_caught_up.load(SeqCst) {
+            self.ensure_is_running()?;
+            if self.chain.is_halted() {
+                return Err(ProposalError::Halted);
+            }
             if started.elapsed() >= timeout {
                 return Err(ProposalError::NotCaughtUp);
             }
@@ -150,6 +170,7 @@ impl Proposals {
     }
 
     fn reader(&self) -> Result<Reader> {
+        self.ensure_is_running()?;
         self.store.reader().ok_or(ProposalError::NoState)
     }
 

@@ -177,7 +177,7 @@ fn a_pipeline_of_proposals_outlasts_the_limit_on_their_number_and_the_window_of_
     commit(&node, &proposal);
     // An open proposal keeps nothing of the store locked.
     drop(node);
-    assert!(matches!(proposal.account(USER), Err(ProposalError::NoState)));
+    assert!(matches!(proposal.account(USER), Err(ProposalError::Stopped)));
     model.assert_is(&head(&start(&dir, Settings::default())));
 }
 
@@ -308,4 +308,21 @@ fn a_panic_of_the_host_ends_neither_the_process_nor_the_node() {
     assert!(std::thread::spawn(|| panic!("the host's own bug")).join().is_err());
     commit(&node, &head(&node).propose(&balance(USER, 1)).unwrap());
     assert!(DataDir::from(dir.path()).lock().is_err());
+}
+
+#[test]
+fn a_proposal_of_a_node_that_has_stopped_says_so_and_can_be_made_again_on_the_next() {
+    let (node, dir) = founder(Settings::default());
+    let stale = head(&node).propose(&balance(USER, 1)).unwrap();
+    drop(node);
+    let node = start(&dir, Settings::default());
+    let errors = [
+        stale.account(USER).err(),
+        stale.header(now_ms()).err(),
+        stale.propose(&balance(USER, 2)).err(),
+    ];
+    for error in errors.map(Option::unwrap) {
+        assert!(error.to_string().contains("has stopped"), "{error}");
+    }
+    commit(&node, &head(&node).propose_block(stale.block().clone()).unwrap());
 }

@@ -20,6 +20,12 @@ impl ValidatorHistory {
         alloy_rlp::encode(Vec::from_iter(histories.cloned()))
     }
 
+    /// Whether the run that has left this `record` had a proof of two chains.
+    pub fn is_halted_in(record: &[u8]) -> alloy_rlp::Result<bool> {
+        let histories = alloy_rlp::decode_exact::<Vec<Known>>(record)?;
+        Ok(histories.first().is_some_and(|known| known.equivocation.is_some()))
+    }
+
     /// Goes on from a record of an earlier run, with the history in it that follows from the network
     /// file. Also returns whether that run's own history has been set aside.
     pub fn restore(network: Arc<Network>, record: &[u8]) -> alloy_rlp::Result<(Self, bool)> {

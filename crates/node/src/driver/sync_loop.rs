@@ -51,7 +51,8 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        let has_caught_up = sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp);
+        let has_caught_up =
+            sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp) && !shared.chain.is_halted();
         vote_lock.set(has_caught_up);
         shared.proposals.set_caught_up(has_caught_up);
         if trust.is_save_due(&shared.chain) {

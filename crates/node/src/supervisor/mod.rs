@@ -35,7 +35,7 @@ use self::access::{Files, read_for_reported_damage};
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
-pub use self::trust::{Trust, copy as copy_validators, read as read_validators};
+pub use self::trust::{Trust, copy as copy_validators, is_halted, read as read_validators};
 
 /// How often a disk that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(500);

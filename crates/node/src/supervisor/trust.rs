@@ -266,6 +266,18 @@ pub fn copy(fs: &dyn FileSystem, from: &Path, to: &Path) -> io::Result<()> {
     }
 }
 
+/// Whether the node that keeps its history at `path` has halted. The node does without a file of which both copies are
+/// damaged, and so does this.
+pub fn is_halted(fs: &dyn FileSystem, path: &Path) -> io::Result<bool> {
+    match read_record(fs, path) {
+        Ok(record) => Ok(ValidatorHistory::is_halted_in(&record).unwrap_or(false)),
+        Err(error) if error.raw_os_error().is_some() && error.kind() != ErrorKind::NotFound => {
+            Err(error)
+        }
+        Err(_) => Ok(false),
+    }
+}
+
 /// Read errors are retried. If a passing error were taken for damage, the next save would overwrite
 /// a sound history.
 fn read_record(fs: &dyn FileSystem, path: &Path) -> io::Result<Vec<u8>> {

@@ -326,3 +326,41 @@ fn a_longer_history_is_kept_under_the_other_ones_current_file_and_is_left_under_
     assert_eq!(loser.wait_for("following")["number"], 3);
     assert_eq!(loser.call("eth_getBalance", json!([KEPT]))["result"], "0x5");
 }
+
+#[test]
+fn no_block_is_made_on_a_halted_node_that_has_no_peers_until_the_network_is_restarted() {
+    let (place, node) = network();
+    place.output("backup --datadir data --to second");
+    extend(&place, "data", "ab", None);
+    place.forget_what_was_signed();
+    let second = place.start(&format!("{RUN} --datadir second"));
+    set_balance(&place, "second", KEPT, 666);
+    set_balance(&place, "second", KEPT, 667);
+    second.stop();
+    place.forget_what_was_signed();
+    let second = join(&place, "second", "network.toml", &node);
+    node.wait_for("equivocation");
+    drop(second);
+    node.stop();
+    std::fs::remove_file(place.path("data/peers.txt")).ok();
+
+    let line = "block changes.json --datadir data --key a.key --key b.key";
+    let node = place.start(RUN);
+    node.wait_for("equivocation");
+    place.refuses(line, 1, &["halted", "network restart"]);
+    node.stop();
+    place.refuses(line, 1, &["halted", "network restart"]);
+
+    let node = place.start(RUN);
+    place.output("network restart --network network.toml --datadir data --to restarted.toml");
+    crate::validating::make_block(
+        &place,
+        &json!([]),
+        "--network restarted.toml --key a.key --key b.key",
+    );
+    std::fs::rename(place.path("restarted.toml"), place.path("network.toml")).unwrap();
+    node.wait_until("the new file", |status| status["epoch"] == 1);
+    place.output(crate::validating::SUBMIT);
+    extend(&place, "data", "ab", None);
+    node.wait_for_block(3);
+}

@@ -194,6 +194,11 @@ impl ChainReader {
         opened_at.into_iter().flatten().filter(|number| *number >= least).min()
     }
 
+    /// Whether the node has a proof of two chains.
+    pub fn is_halted(&self) -> bool {
+        self.snapshot.read().validators.equivocation().is_some()
+    }
+
     /// The sets of validators that are known.
     pub fn validators(&self) -> ValidatorHistory {
         self.snapshot.read().validators.clone()

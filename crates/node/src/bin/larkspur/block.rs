@@ -72,7 +72,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();
         let voter = voter?;
-        ensure_may_vote(store, &parent, voter, epoch)?;
+        ensure_may_vote(&datadir, store, &parent, voter, epoch)?;
         let block = changes.to_block(|key| anyhow::Ok(state.account(key)?.map(Into::into)))?;
         let encoded = block.encode();
         let [size, limit] = [encoded.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
@@ -85,7 +85,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
                 return Ok((parent, root, encoded));
             }
             // The node may have failed to answer because it has been paused or stopped meanwhile.
-            ensure_may_vote(store, &parent, wait_for_node(&datadir)?, epoch)?;
+            ensure_may_vote(&datadir, store, &parent, wait_for_node(&datadir)?, epoch)?;
         }
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), encoded))
     })?;

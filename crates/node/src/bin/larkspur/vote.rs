@@ -4,11 +4,11 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use larkspur::proposals::CATCH_UP_WAIT;
-use larkspur::{DataDir, Voter};
+use larkspur::{DataDir, Voter, supervisor};
 use larkspur_chain::{Epoch, Header, TrustedHeader};
-use larkspur_store::Store;
+use larkspur_store::{OsFileSystem, Store};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -19,6 +19,7 @@ pub(crate) fn wait_for_node(datadir: &DataDir) -> Result<Voter> {
         let voter = Voter::of(datadir).context("cannot tell whether the node has caught up")?;
         if !matches!(voter, Voter::CatchingUp | Voter::CatchingUpAlone)
             || Instant::now() >= deadline
+            || is_halted(datadir)?
         {
             return Ok(voter);
         }
@@ -26,8 +27,14 @@ pub(crate) fn wait_for_node(datadir: &DataDir) -> Result<Voter> {
     }
 }
 
-/// Fails unless the block after `parent`, the newest of `store`, may be made in `epoch`.
+fn is_halted(datadir: &DataDir) -> Result<bool> {
+    supervisor::is_halted(&OsFileSystem, &datadir.validators())
+        .context("cannot tell whether the node has halted")
+}
+
+/// Fails unless the block after `parent`, the newest of the `store` in `datadir`, may be made in `epoch`.
 pub(crate) fn ensure_may_vote(
+    datadir: &DataDir,
     store: &Store,
     parent: &TrustedHeader,
     voter: Voter,
@@ -36,6 +43,11 @@ pub(crate) fn ensure_may_vote(
     let number = parent.number;
     // A restart gives up the blocks that were signed before it, and none of its own.
     let is_restart = epoch.restarted_from == Some(parent.hash());
+    ensure!(
+        is_restart || !is_halted(datadir)?,
+        "this node has halted, since the validators have signed two chains, and block {number} may be on \
+         the one that is given up. Choose a chain with `larkspur network restart`, or see `larkspur status`"
+    );
     let is_kept =
         |it: &Header| !is_restart || it.handover == epoch.handover || it.epoch > epoch.number;
     if let Some(lost) = store.lost_base()

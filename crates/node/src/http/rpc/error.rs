@@ -180,7 +180,10 @@ impl From<Error> for ErrorObjectOwned {
             Error::Syncing(_) => -32002,
             Error::Proposal(error) => match error {
                 ProposalError::NotHeld(_) => -32001,
-                ProposalError::NoState | ProposalError::NotCaughtUp => -32002,
+                ProposalError::NoState
+                | ProposalError::NotCaughtUp
+                | ProposalError::Halted
+                | ProposalError::Stopped => -32002,
                 ProposalError::NotNext(_) => -32003,
                 ProposalError::TooMany(_) => -32005,
                 ProposalError::Store(_) => INTERNAL_ERROR_CODE,
