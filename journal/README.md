@@ -111,6 +111,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [An access list is a block like our own](access-lists.md)
 - [Bearing the root sources that operators have](real-root-sources.md)
 - [Other chains' settings and precompiles: refuse what is not known](other-chains-rules.md)
+- [The last known losses and wrong answers](last-known-losses.md)
 - [Large blocks travel in chunks, and a node announces all that it has](blocks-in-chunks.md)
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)

@@ -8,7 +8,7 @@ use alloy_hardforks::{EthereumHardfork, ForkCondition};
 use alloy_primitives::Address;
 use revm::precompile::{PrecompileSpecId, Precompiles};
 use revm::primitives::hardfork::SpecId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// The system contracts of the forks that we know, as `eth_config` names them.
 const SYSTEM_CONTRACTS: [&str; 7] = [
@@ -74,7 +74,7 @@ impl Fork {
 }
 
 /// A fork as a node describes it in `eth_config` (EIP-7910), which does not give its name.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct ForkConfig {
     /// The timestamp from which it holds.
@@ -93,7 +93,7 @@ impl ForkConfig {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct BlobSchedule {
     base_fee_update_fraction: u64,

@@ -3,19 +3,23 @@
 //! The forks come from the network file, or else from a public network's schedule. A source's `eth_config` (EIP-7910)
 //! names no block, so it may be the answer of a backend that has missed a fork or its postponement. Therefore it can only
 //! contradict the list, which is an error. Without a list it counts only where the block's own fields leave no choice.
-
-use std::collections::BTreeMap;
+//!
+//! No answer takes back an earlier one: a backend that does not describe a fork may have missed it, or may know that it
+//! is put off. So what was described is [kept](ForkList::to_record) over restarts, until the operator corrects the list.
 
 use alloy_consensus::Header;
 use alloy_primitives::{B256, U64};
 use larkspur_chain::EthFork;
 use larkspur_evm::{Fork, ForkConfig, Rules};
-use serde::Deserialize;
 use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-/// No chain has had so many forks while one process ran.
-const MAX_DESCRIBED: usize = 64;
+/// No chain has had so many forks in the life of one folder.
+const MAX_DESCRIBED: usize = 256;
+
+/// The name of the file in a data folder that has the [record](ForkList::to_record).
+pub const FORKS_FILE: &str = "forks.larkspur-seen";
 
 /// Why there are no rules for a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,7 +34,8 @@ pub enum NoRules {
     Unlisted(u64),
     #[error(
         "the root source has block {0} in another fork than this node has: upgrade the node, or \
-         correct the forks in the network file (`larkspur network from-source` writes them)"
+         correct the forks in the network file (`larkspur network from-source` writes them). If a fork \
+         was called off, stop the node and delete {FORKS_FILE} in its data folder"
     )]
     Contradicted(u64),
     #[error("the block override's time is in another fork")]
@@ -38,12 +43,13 @@ pub enum NoRules {
 }
 
 /// The forks of a chain.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ForkList {
     listed: Vec<EthFork>,
-    /// Each fork that a source has described, by its time. A late backend's answer takes nothing away.
-    described: BTreeMap<u64, ForkConfig>,
+    /// Each fork that a source has described, in order of time. Backends may describe one time in several ways.
+    described: Vec<ForkConfig>,
     /// Whether a source has answered, if only to say that it lacks the method.
+    #[serde(skip)]
     has_answer: bool,
 }
 
@@ -63,19 +69,49 @@ impl ForkList {
         for fork in ["current", "next"].map(|it| ForkConfig::deserialize(&config[it])) {
             if let Ok(fork) = fork
                 && self.described.len() < MAX_DESCRIBED
+                && !self.described.contains(&fork)
             {
-                self.described.insert(fork.activation_time, fork);
+                self.described.insert(self.begun_at(fork.activation_time).len(), fork);
             }
         }
         true
     }
 
-    /// Adds what sources told the node that this one replaces, unless the operator has corrected the list since.
-    pub fn inherit(&mut self, earlier: &Self) {
-        if self.listed == earlier.listed {
-            self.described.extend(earlier.described.clone());
-            self.has_answer |= earlier.has_answer;
-        }
+    /// What to keep on the disk for a chain with this id. There is nothing to keep until a fork has been described.
+    pub fn to_record(&self, chain_id: u64) -> Option<Vec<u8>> {
+        let record = serde_json::to_vec(&(chain_id, self)).expect("every field has a JSON form");
+        (!self.described.is_empty()).then_some(record)
+    }
+
+    /// The list that has left `record`, unless that is of another chain.
+    pub fn from_record(record: &[u8], chain_id: u64) -> Option<Self> {
+        let (id, list): (u64, Self) = serde_json::from_slice(record).ok()?;
+        (id == chain_id).then_some(list)
+    }
+
+    /// The same under a network file that lists these forks. A described fork is dropped if the operator has changed
+    /// the list from that fork's time on, or the entry that was in force then.
+    #[must_use]
+    pub fn under(mut self, listed: Vec<EthFork>) -> Self {
+        let from = |list: &[EthFork], time| {
+            list[list.partition_point(|it| it.time <= time).saturating_sub(1)..].to_vec()
+        };
+        self.described.retain(|it| {
+            from(&self.listed, it.activation_time) == from(&listed, it.activation_time)
+        });
+        Self { listed, ..self }
+    }
+
+    /// The described forks that hold from `time` or earlier.
+    fn begun_at(&self, time: u64) -> &[ForkConfig] {
+        &self.described[..self.described.partition_point(|it| it.activation_time <= time)]
+    }
+
+    /// All descriptions of the last of those.
+    fn in_force_at(&self, time: u64) -> &[ForkConfig] {
+        let begun = self.begun_at(time);
+        let start = begun.last().map_or(0, |it| it.activation_time);
+        &begun[begun.partition_point(|it| it.activation_time < start)..]
     }
 
     /// Whether a source has said what it knows.
@@ -102,7 +138,8 @@ impl ForkList {
         let counts = is_hashed || (chosen.is_some() && !self.listed.is_empty());
         let listed_at = |timestamp| self.listed_at(chain_id, header, timestamp).filter(|_| counts);
         let listed = listed_at(header.timestamp);
-        let mut begun = self.described.range(..=header.timestamp).map(|(_, fork)| fork);
+        let mut begun = self.begun_at(header.timestamp).iter();
+        let in_force = self.in_force_at(header.timestamp);
         let is_described =
             begun.clone().any(|it| Rules::from_config(chain_id, it, header).is_some());
         let rules = match (listed, chosen) {
@@ -110,9 +147,8 @@ impl ForkList {
             (Some(rules), None) => rules,
             (None, Some(fork)) => fork.into(),
             (None, None) => {
-                let rules = self.evident(chain_id, header, begun.next_back())?;
-                let start_at = |time| self.described.range(..=time).next_back().map(|it| it.0);
-                let is_same = start_at(time) == start_at(header.timestamp);
+                let rules = self.evident(chain_id, header, in_force)?;
+                let is_same = self.in_force_at(time) == in_force;
                 return if is_same { Ok(rules) } else { Err(NoRules::TimeInOtherFork) };
             }
         };
@@ -136,7 +172,7 @@ impl ForkList {
             None if is_price_open && !self.has_answer => {
                 return Err(NoRules::Unlisted(header.number));
             }
-            None => begun.next_back().is_some_and(|it| !agrees(it)),
+            None => !in_force.iter().all(agrees),
         };
         if is_contradicted {
             return Err(NoRules::Contradicted(header.number));
@@ -171,14 +207,18 @@ impl ForkList {
         &self,
         chain_id: u64,
         header: &Header,
-        described: Option<&ForkConfig>,
+        described: &[ForkConfig],
     ) -> Result<Rules, NoRules> {
         let unlisted = NoRules::Unlisted(header.number);
         if !self.listed.is_empty() {
             return Err(NoRules::Unknown);
         }
-        let config = described.ok_or(NoRules::Unknown)?;
-        let rules = Rules::from_config(chain_id, config, header).ok_or(NoRules::Unknown)?;
+        let config = described.first().ok_or(NoRules::Unknown)?;
+        let rules = Rules::from_config(chain_id, config, header);
+        if described.iter().any(|it| Rules::from_config(chain_id, it, header) != rules) {
+            return Err(NoRules::Contradicted(header.number));
+        }
+        let rules = rules.ok_or(NoRules::Unknown)?;
         // Prague and Osaka have the same fields. A fork that the chain began with was never put off.
         let is_fork_open = match rules.fork {
             Fork::Prague => true,
@@ -187,7 +227,8 @@ impl ForkList {
         };
         let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
         // A fork that shows no difference from the one before has changed something else.
-        let mut earlier = self.described.range(..config.activation_time).map(|(_, it)| it);
+        let mut earlier =
+            self.described.iter().filter(|it| it.activation_time < config.activation_time);
         if earlier.any(|it| it.shows_same_as(config)) {
             return Err(NoRules::Unknown);
         }

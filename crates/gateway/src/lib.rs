@@ -12,7 +12,7 @@ mod heads;
 mod upstream;
 
 pub use error::SourceError;
-pub use forks::{ForkList, NoRules, forks_to_list};
+pub use forks::{FORKS_FILE, ForkList, NoRules, forks_to_list};
 pub use handshake::{DESCRIPTION_METHOD, Description};
 pub use header::{encoded_header, hashed_header, vouched_header};
 pub use heads::{

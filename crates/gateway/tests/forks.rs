@@ -88,3 +88,16 @@ fn the_fork_id_of_a_network_file_moves_on_with_its_listed_forks() {
     // Nothing shows how old the id of a file without a list is.
     assert_eq!(fork_id(&network(7, &eth), config(10), 20), (hash(0x6666_6666), 0));
 }
+
+#[test]
+fn a_late_backends_description_of_a_fork_does_not_replace_another_of_the_same_time() {
+    let mut other = config(10);
+    other["current"]["precompiles"]["own"] = json!(format!("0x{:040x}", 0x64));
+    for listed in [SHANGHAI, ""] {
+        let mut forks = ForkList::new(network(7, listed).forks);
+        forks.describe(&other, 7);
+        forks.describe(&config(10), 7);
+        let header = shanghai_at(20);
+        assert!(forks.rules(7, (&header, header.hash_slow()), 20, None).is_err(), "{listed}");
+    }
+}

@@ -114,6 +114,11 @@ impl DataDir {
         self.0.join("validators.rlp")
     }
 
+    /// Where the forks are kept that root sources have described.
+    pub fn forks(&self) -> PathBuf {
+        self.0.join(larkspur_gateway::FORKS_FILE)
+    }
+
     /// Makes the folder if it is missing, and keeps every other node and every command that writes
     /// out of it, on any machine. Fails if it has something else under a name that a node would write to.
     pub fn lock(&self) -> Result<Lock, DataDirError> {

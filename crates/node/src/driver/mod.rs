@@ -53,7 +53,7 @@ use crate::http::Site;
 use crate::operator::Tickets;
 use crate::supervisor::{Supervisor, Trust};
 use crate::vote_lock::VoteLock;
-use crate::{DataDir, DataDirError, Monitor, Settings};
+use crate::{DataDir, DataDirError, Forks, Monitor, Settings};
 
 /// The name of the engine's thread.
 const SYNC_LOOP: &str = "sync-loop";
@@ -86,6 +86,9 @@ pub enum StartError {
     /// The name that peers are to be told has no address.
     #[error("cannot look up --advertise")]
     Advertise(#[source] io::Error),
+    /// The file of the forks that root sources have described cannot be read.
+    #[error(transparent)]
+    Forks(io::Error),
     /// The request log cannot be opened.
     #[error("cannot open the request log")]
     RequestLog(#[source] io::Error),
@@ -104,7 +107,11 @@ impl StartError {
                 matches!(error, Error::OtherNetwork { .. } | Error::OtherGenesis)
             }
             Self::Network(error) => !matches!(error, Listen { .. } | System(_)),
-            Self::DataDir(_) | Self::Advertise(_) | Self::RequestLog(_) | Self::Thread(_) => false,
+            Self::DataDir(_)
+            | Self::Advertise(_)
+            | Self::Forks(_)
+            | Self::RequestLog(_)
+            | Self::Thread(_) => false,
         }
     }
 }
@@ -182,11 +189,16 @@ impl Node {
         };
         let freshness = Freshness(config.max_age());
         let engine = Engine::with_validators(history, config);
-        let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
         if !datadir.state().exists() {
-            // It is of a join whose store has been deleted.
+            // They belong to a store that has been deleted.
             std::fs::remove_file(datadir.pace()).ok();
+            std::fs::remove_file(datadir.forks()).ok();
         }
+        let forks =
+            if has_root_source { Forks::open(&datadir, &network) } else { Ok(Forks::default()) };
+        let forks = forks.map_err(StartError::Forks)?;
+        let shared =
+            Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings, forks));
         let start = || {
             Supervisor::start(config::folder(&datadir, &network, &settings), shared.store.clone())
         };
@@ -306,6 +318,7 @@ impl Node {
     pub fn stop(&self) {
         if !self.shared.is_stopping() {
             root_source::save_notes(&self.shared).ok();
+            self.shared.forks.close();
         }
         self.shared.stop();
         self.server.wake_all();

@@ -72,6 +72,7 @@ impl Shared {
         freshness: Freshness,
         network: &Network,
         settings: &Settings,
+        forks: Forks,
     ) -> Self {
         let inbox = Arc::new(Inbox::new());
         let events = inbox.clone();
@@ -102,7 +103,7 @@ impl Shared {
             peer_clocks: Mutex::default(),
             last_block: LastBlock::default(),
             root_sources: RootSources::new(settings.root_source.clone()),
-            forks: Forks::new(network.forks.clone()),
+            forks,
             follower: OnceLock::new(),
             source_state: Mutex::default(),
             start_failure: Mutex::default(),
@@ -156,6 +157,7 @@ impl Shared {
 
     pub(super) fn stop(&self) {
         self.stopping.store(true, SeqCst);
+        self.proposals.stop();
         self.inbox.close();
         self.store.end_waits();
     }

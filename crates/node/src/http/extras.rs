@@ -4,13 +4,17 @@ use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-/// Either part may be missing. Or it may be of another block, if a node has run on the backup since.
-#[derive(Debug, Default)]
+use crate::Forks;
+
+/// Any part may be missing. Or it may be of another block, if a node has run on the backup since.
+#[derive(Default)]
 pub struct Extras {
     /// The block's whole transactions.
     pub transactions: Vec<Value>,
     /// Its fees.
     pub fees: Option<SavedFees>,
+    /// The forks that its node knew of.
+    pub forks: Forks,
 }
 
 /// A node's `eth_feeHistory` of one block.

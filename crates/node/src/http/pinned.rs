@@ -66,7 +66,7 @@ impl Pinned {
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
         let canonical = Mutex::new(Canonical::ending_at(&header));
-        let forks = Forks::default();
+        let forks = extras.forks.clone();
         let transactions = std::mem::take(&mut extras.transactions);
         let known = KnownToBackup {
             header: header.clone(),

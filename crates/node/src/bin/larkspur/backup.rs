@@ -9,7 +9,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use larkspur::{DataDir, Voter, supervisor, sync_name};
+use larkspur::{DataDir, Forks, Voter, supervisor, sync_name};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{LOCK_FILE, OsFileSystem, Store};
 
@@ -151,6 +151,7 @@ pub(crate) fn copy(
     ensure!(!is_taken, "it has a node's {}; name a new folder", validators.display());
     let clean_up = || {
         fs::remove_file(&validators).ok();
+        fs::remove_file(to.forks()).ok();
         fs::remove_dir_all(&draft).ok();
     };
     clean_up();
@@ -159,6 +160,7 @@ pub(crate) fn copy(
         check(&draft, store).context("the copy does not verify, and has been removed")?;
         copy_validators(from, to)?;
         Voter::pass_on(from, to)?;
+        Forks::pass_on(from, to)?;
         Ok(fs::rename(&draft, to.state())?)
     };
     write().inspect_err(|_| clean_up())?;

@@ -11,7 +11,7 @@ use std::path::Path;
 use alloy_primitives::keccak256;
 use anyhow::{Result, ensure};
 use larkspur::http::{Extras, SavedFees};
-use larkspur::{DataDir, sync_name};
+use larkspur::{DataDir, Forks, sync_name};
 use larkspur_chain::TrustedHeader;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -38,12 +38,13 @@ pub(crate) fn save(head: &TrustedHeader, from: &DataDir, backup: &DataDir) {
     }
 }
 
-/// Those that were saved, but for a file that is missing or damaged.
-pub(crate) fn load(backup: &DataDir) -> Extras {
-    Extras {
+/// Those that were saved, but for transactions or fees that are missing or damaged.
+pub(crate) fn load(backup: &DataDir, chain_id: u64) -> io::Result<Extras> {
+    Ok(Extras {
         transactions: read(&backup.path().join(TRANSACTIONS)).unwrap_or_default(),
         fees: read(&backup.path().join(FEES)),
-    }
+        forks: Forks::read(backup, chain_id)?,
+    })
 }
 
 fn save_transactions(

@@ -130,9 +130,6 @@ pub(crate) fn main(args: Args) -> Result<()> {
         let Some((node, network)) = launcher.restart(network, &running, &signals) else {
             break;
         };
-        if network.id == running.network.id {
-            node.forks().inherit(&running.node.forks());
-        }
         running = launcher.serve(node, network)?;
     }
     drop((launcher, probe_server, address_file));

@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 
 use super::{NETWORK, Sourced};
 use crate::RUN;
+use crate::harness::{Place, Running};
+use crate::source::Source;
 
 /// With this excess, blob gas costs e^3 wei at the source's settings, and 1 wei at Osaka's first.
 const FRACTION: u64 = 100_000;
@@ -21,19 +23,24 @@ const BLOB_FEE: &str = "0x4a5f5260205ff3";
 fn node_with(forks: &[(u64, u64)], config_reply: Value) -> Sourced {
     let mut it = Sourced::start();
     it.node.stop();
+    list(&it.place, forks);
+    it.source.reply_to("eth_config", config_reply);
+    it.node = run(&it.place, &it.source);
+    reach(&it, 0xa2);
+    it
+}
+
+fn list(place: &Place, forks: &[(u64, u64)]) {
     let entry = |(time, fraction): &(u64, u64)| {
         format!("[[forks]]\nname = 'cancun'\ntime = {time}\nblob_fraction = {fraction}\n")
     };
-    it.place
+    place
         .write("network.toml", &format!("{NETWORK}{}", String::from_iter(forks.iter().map(entry))));
-    it.source.reply_to("eth_config", config_reply);
-    let flags = format!(
-        "--root-source {} --trust-root-source --fresh-intervals 1000 --evm-fork osaka",
-        it.source.url
-    );
-    it.node = it.place.start(&format!("{RUN} {flags}"));
-    reach(&it, 0xa2);
-    it
+}
+
+fn run(place: &Place, source: &Source) -> Running {
+    let flags = "--trust-root-source --fresh-intervals 1000 --evm-fork osaka";
+    place.start(&format!("{RUN} --root-source {} {flags}", source.url))
 }
 
 /// Each block is dated 100 s after its parent.
@@ -156,4 +163,51 @@ fn the_price_of_blob_gas_is_never_guessed_and_a_listed_one_needs_no_source() {
     assert_eq!(blob_fee(&node_with(&[], failure.clone()))["error"]["code"], -32603);
     assert_eq!(blob_fee(&node_with(&[], config(&[(0, FRACTION)])))["error"]["code"], -32004);
     assert_eq!(blob_fee(&node_with(&[(0, FRACTION)], failure))["result"], price(20));
+}
+
+/// A node at A4, of whose fork one backend has told it, and whose source has only a late backend now.
+fn past_a_fork_that_the_file_lacks(old: (u64, u64), new: (u64, u64)) -> Sourced {
+    let it = node_with(&[old], config(&[old]));
+    reach_with_backend(&it, 0xa3, config(&[old, new]));
+    reach_with_backend(&it, 0xa4, config(&[old]));
+    it
+}
+
+#[test]
+fn a_described_fork_stops_calls_after_a_kill_and_in_a_backup_beside_a_late_backend() {
+    let mut it = past_a_fork_that_the_file_lacks((0, FRACTION), cheaper_blobs());
+    drop(it.node);
+    it.node = run(&it.place, &it.source);
+    it.node.wait_for_block(4);
+    assert_eq!(blob_fee(&it)["error"]["code"], -32004, "{}", blob_fee(&it));
+
+    it.place.output("backup --datadir data --to backup");
+    let line = format!("pin backup --root {} --http 127.0.0.1:0 --evm-fork osaka", it.root);
+    let answer = it.place.pin(&line).call("eth_call", json!([{ "data": BLOB_FEE }]));
+    assert_eq!(answer["error"]["code"], -32004, "{answer}");
+
+    it.node.stop();
+    std::fs::remove_dir_all(it.place.path("data")).unwrap();
+    it.place.output("backup --datadir backup --to data");
+    it.node = run(&it.place, &it.source);
+    it.node.wait_for_block(4);
+    assert_eq!(blob_fee(&it)["error"]["code"], -32004, "{}", blob_fee(&it));
+}
+
+#[test]
+fn calls_go_on_once_the_operator_lists_a_postponement_or_deletes_the_file_that_the_error_names() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    for is_listed in [true, false] {
+        let mut it = past_a_fork_that_the_file_lacks(old, new);
+        assert!(blob_fee(&it)["error"]["message"].to_string().contains("forks.larkspur-seen"));
+        it.node.stop();
+        if is_listed {
+            list(&it.place, &[old, (new.0 + 10_000, new.1)]);
+        } else {
+            std::fs::remove_file(it.place.path("data/forks.larkspur-seen")).unwrap();
+        }
+        it.node = run(&it.place, &it.source);
+        it.node.wait_for_block(4);
+        assert_eq!(blob_fee(&it)["result"], price(20));
+    }
 }

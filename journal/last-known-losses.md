@@ -1,0 +1,64 @@
+# The last known losses and wrong answers
+
+Each case here had a failing test before its fix. The rule is the usual one: record the fact, or refuse.
+
+## Forks that a source has described
+
+A node that had been told of a fork which its list lacked refused calls from that fork's time on. A restart forgot the fork. Beside a late backend the node then priced blob gas at 20 wei where the chain had 2.
+Reading showed a second way: a late backend's description replaced another of the same time.
+
+| option | result |
+|---|---|
+| Refuse calls after each start until the source has answered | The node already did. The answer that came was the late backend's. |
+| Keep the forks in the block log's floor | A floor is written with every block, and two descriptions take about 3 KB. |
+| **A small file with two copies, written when a fork is first described** | Chosen. Backups and `pin` get it too, and it replaces the handing over of forks at SIGHUP. |
+| Let a later answer take a fork back, for postponements | A backend that has missed the fork gives the same bytes as one that knows of its postponement. So only the operator takes a fork back: by changing the list from that time on, or by deleting the file. |
+| Drop the saved forks at any change of the list | Listing an earlier fork would then lose a later one. |
+
+**What is left** is a fork that no backend has ever described. Requiring a description would not close that, since a late backend describes the old fork. It would only stop calls at providers without `eth_config`,
+whose users would then give `--evm-fork`, which is wrong after every fork and not only after an unknown one. Ethereum peers' fork ids show such a fork, but any stranger could stop calls with one.
+
+## A head of another chain
+
+The node took the source's word in three cases. Two are now refusals unless the operator gives `--trust-root-source`.
+
+| case | now |
+|---|---|
+| Neither header can be hashed | The walk needs no hashing. The backend is foreign and not lying, so the hashes that it names link its blocks, and one answer has both a block's hash and its transactions' chain id. |
+| The node has no state yet | It walks like any other. That costs a busy chain nothing, and an idle chain one call for each block since its last transaction. |
+| No transaction at all, and no `genesis` in the file | **Left.** A new development chain with a hand-written file looks just so. |
+
+The walk also gave up on transactions after one block whose transactions named no chain, and went on to block 0. It now tries the next block that has any. Two states of the walk went with these changes.
+
+## A call for an old hash that never ended
+
+A test once got no result of `BLOCKHASH` for 120 s. Each attempt has 5 s, and began with a round of 16 headers by number. If that round took all the time, and another chain's backend answered it, the next attempt began at the same block.
+A failed call also threw away the answers after it. A test that allows 1, 5 or 16 calls an attempt shows the stall. The round now asks for its first header by hash, and keeps every answer.
+
+That this was the test's failure is an inference: calls run at low priority, and the machine was busy. The failure itself has not come back. `--root-source-rate 2` would have caused the same stall on an idle machine.
+
+## The file `vows`
+
+| attack | result |
+|---|---|
+| A power cut while a tag is saved, and then the loss of one file of the block log | **Real.** The file was removed and then written, so `finalized` was forgotten. It is now replaced by a rename. |
+| One failed call while it is written | **Real.** The client's second request was answered with one copy on the disk. Tags are now shown to other threads only after both. |
+| The loss of the newest log file and of the block log after a restart to a lower number | **Real.** The mark still named the new block, but floors were ordered by number, so the old chain won. An anchor now counts the chains that it has left, and `vows` has the first anchor of the present chain. |
+
+The mark alone would not do for the last. A mark below the floor is also what ordinary damage leaves.
+
+## A twin's parity
+
+A file of one sector has nothing but that sector to tell its parity from that of a twin, a store that went on from the same backup with another block. So a bad sector came back as the twin's, and the store stood complete at the twin's block.
+
+| option | result |
+|---|---|
+| Mend no file of one sector | Every opening begins a file, so most nodes have such files, and a bad sector there would cost a root. |
+| A random word in each header, repeated in the next file and in the mark | It changes every header, and the next file may have been compacted away. |
+| **Let replay notice** | Chosen. A later commit already shows a twin's file. For the last commit the mark's note does, since it names the base. This also covers a twin's last file itself. |
+
+A twin's file of another length was noticed, and still cost the root. The repair saw that the saved block gave the right root on top of the twin's state, and so did not go back. But nothing applies a block to a complete store whose base is not its parent.
+
+## A halted node
+
+`block` asked only whether the node had caught up, and a lone node always has. A halted node no longer counts as caught up, and `block` reads the saved proof of a stopped one. The first block of a restart is still made there.
