@@ -25,7 +25,7 @@ pub(super) struct Operator {
     network: Option<Network>,
     /// The time of the root that the node was synced at when it last saved its history.
     synced_ms: Option<u64>,
-    /// The node's base and its highest block, when it last gave those up. They stay in the settings, as they would
+    /// The node's highest block when it last halted, and its base if it then halted again. They stay in the settings, as they would
     /// in a unit file.
     pub(super) given_up: Vec<B256>,
 }
@@ -113,7 +113,7 @@ impl Operator {
         Ok(true)
     }
 
-    /// Names the node's own block as given up, once its store is open. Only a second chain is a reason to halt.
+    /// Names one of the node's own blocks as given up, once its store is open. Only a second chain is a reason to halt.
     fn give_up_block(
         &mut self,
         proof @ Equivocation { first, second }: &Equivocation,
@@ -131,8 +131,12 @@ impl Operator {
         let Some(store) = process.store().filter(|_| !process.has_writes()) else {
             return Ok(false);
         };
-        let own = [store.base(), store.lost_base()];
-        self.given_up = own.iter().flatten().map(TrustedHeader::hash).collect();
+        // As the manual says, the base under a lost block is named only if the node halts again.
+        let own = [store.lost_base(), store.base()];
+        let own = Vec::from_iter(own.iter().flatten().map(TrustedHeader::hash));
+        self.given_up.retain(|hash| own.contains(hash));
+        let next = own.into_iter().find(|hash| !self.given_up.contains(hash));
+        self.given_up.extend(next);
         env.time.count("blocks given up after a halt", 1);
         Ok(true)
     }
