@@ -112,7 +112,7 @@ fn a_store_that_is_closed_is_not_said_to_be_empty() {
     let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
     place.output("key enode --datadir disk/data --at localhost:1");
     let (root, source) = (common::genesis(&place.path("disk/data/state")).root(), Source::start());
-    source.add(&[(0xa1, 0xa0, root)]);
+    source.add(&[(0xa0, 0, root), (0xa1, 0xa0, root)]);
     fill_disk(&place);
     let node = place.start(&format!("{RUN} --datadir disk/data --root-source {}", source.url));
     // The figure from before the store was closed may be shown for a moment.

@@ -44,7 +44,7 @@ pub(crate) fn ensure_may_vote(
     // A restart gives up the blocks that were signed before it, and none of its own.
     let is_restart = epoch.restarted_from == Some(parent.hash());
     ensure!(
-        is_restart || !is_halted(datadir)?,
+        is_restart || voter == Voter::CaughtUp || !is_halted(datadir)?,
         "this node has halted, since the validators have signed two chains, and block {number} may be on \
          the one that is given up. Choose a chain with `larkspur network restart`, or see `larkspur status`"
     );
