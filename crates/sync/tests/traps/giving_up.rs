@@ -14,7 +14,7 @@ use crate::losses::{log_files, lose_saved_block, lose_the_block_log, lose_the_en
 
 #[test]
 fn a_flag_that_was_left_in_a_unit_gives_up_no_block_of_the_new_chain_when_the_block_log_is_lost() {
-    for has_older_files in [false, true] {
+    for (has_older_files, has_vows) in [(false, true), (true, true), (true, false)] {
         let (mut joiner, mut chain) = at_block(4, true);
         let last = chain.head().clone();
         let files = joiner.disk.block_log_files().into_iter().filter(|_| has_older_files);
@@ -28,9 +28,12 @@ fn a_flag_that_was_left_in_a_unit_gives_up_no_block_of_the_new_chain_when_the_bl
         joiner.restart(|disk| {
             lose_the_block_log(disk);
             files.into_iter().for_each(|(bytes, path)| disk.replace(&path, Some(bytes)));
+            if !has_vows {
+                disk.replace("/state/vows".as_ref(), None);
+            }
             disk.open_store(options()).unwrap()
         });
-        assert_eq!(joiner.store().lost_base(), has_older_files.then_some(last));
+        assert_eq!(joiner.store().lost_base(), (!has_vows).then_some(last));
         meet_peer_at(&mut joiner, &mut chain, 1);
         assert_keeps(&joiner, &chain.headers[3]);
         meet_peer_at(&mut joiner, &mut chain, 5);
