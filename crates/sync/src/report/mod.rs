@@ -1,6 +1,7 @@
 //! What the engine can say about itself. Nothing here steers it.
 
 mod recorder;
+mod request_times;
 mod types;
 
 pub(crate) use self::recorder::{Contents, Recorder};

@@ -6,6 +6,7 @@ use larkspur_chain::Untrusted;
 use larkspur_store::Packed;
 use larkspur_trie::{Path, Span};
 
+use super::request_times::RequestTimes;
 use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
 use crate::peers::{PATIENCE, Peers};
 use crate::requests::Reply;
@@ -34,6 +35,7 @@ const OUTLIERS_EXPECTED: [f64; 3] = [0.0, 0.3, 3.0];
 pub(crate) struct Recorder {
     /// Only its counters are kept up to date.
     progress: Progress,
+    request_times: RequestTimes,
     checkpoints: u64,
     lies: u64,
     rejected_header: Option<Untrusted>,
@@ -87,6 +89,7 @@ impl Recorder {
         }
         self.progress.verified_bytes += bytes as u64;
         self.progress.reply_bytes += reply.sent_bytes() as u64;
+        self.request_times.add(reply.elapsed());
         self.progress.verified_accounts += accounts as u64;
         self.progress.verified_slots += slots as u64;
         self.progress.verified_codes += codes as u64;
@@ -182,12 +185,17 @@ impl Recorder {
             delivered_bytes: peer.delivered_bytes(),
             round_trip: peer.pace().round_trip(),
         });
+        let progress = match store {
+            Some((snap, is_complete)) => {
+                Progress { joining_share, ..self.progress(snap, is_complete, state_bytes) }
+            }
+            None => self.progress.clone(),
+        };
         Report {
-            progress: match store {
-                Some((snap, is_complete)) => {
-                    Progress { joining_share, ..self.progress(snap, is_complete, state_bytes) }
-                }
-                None => self.progress.clone(),
+            progress: Progress {
+                request_p50_ms: self.request_times.percentile_ms(50),
+                request_p99_ms: self.request_times.percentile_ms(99),
+                ..progress
             },
             served_ago: now - self.served_at,
             headers_held_up: headers_held_up.unwrap_or_default(),

@@ -79,6 +79,10 @@ pub struct Progress {
     pub verified_bytes: u64,
     /// The size of the replies that brought those.
     pub reply_bytes: u64,
+    /// How long half of their requests took at most, from being sent until the reply was here.
+    pub request_p50_ms: Option<u64>,
+    /// The same for all but the slowest 1%.
+    pub request_p99_ms: Option<u64>,
     /// The leaves, trie nodes and code that verified, and came from peers which held no root.
     #[serde(default)]
     pub from_joiners_bytes: u64,

@@ -67,6 +67,11 @@ impl Reply {
         self.request.sent
     }
 
+    /// From its request until it was here.
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.timing.elapsed
+    }
+
     /// See [`Request::others_open`].
     pub(crate) fn others_open(&self) -> usize {
         self.request.others_open

@@ -6,6 +6,7 @@ use std::ops::Sub;
 use std::path::PathBuf;
 
 use super::following::{Following, MAX_UNREADY_MS, calm_spells, lag};
+use super::time::{Join, Time};
 use super::{
     Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
     Return, Site, Spread, bound, load,
@@ -98,6 +99,7 @@ impl Report {
             run_seconds: run.seconds(run.end_ms()),
             machines: identity.machines,
             missing_machines,
+            time: Time::of(&Vec::from_iter(run.joiners().filter_map(|it| run.join(it))), parts),
             sites: run.sites(),
             joiners,
             faults: run.faults(),
@@ -147,6 +149,12 @@ impl<'a> Run<'a> {
 
     fn joiners(&self) -> impl Iterator<Item = &Member> {
         self.topology.iter().filter(|member| member.is_joiner())
+    }
+
+    fn join(&self, joiner: &Member) -> Option<Join<'a>> {
+        let intake = Some(self.for_bound(joiner).intake).filter(|rate| rate.is_finite());
+        let part = self.parts.iter().find(|part| part.machine == joiner.machine)?;
+        Some(Join { record: self.record(joiner)?, part, intake })
     }
 
     fn findings(&self) -> impl Iterator<Item = &'a Findings> {
@@ -258,6 +266,7 @@ impl<'a> Run<'a> {
             wire_seconds,
             wire_ratio: seconds.zip(wire_seconds).map(|(seconds, wire)| seconds / wire),
             max_lag_roots: self.following(member).max_lag_roots(self.chain),
+            time: self.join(member).map(|join| join.spent(u64::MAX)).unwrap_or_default(),
             figures: joined.map_or(record.figures, |joined| joined.figures),
             disk_bytes: joined.map_or(record.disk_bytes, |joined| joined.disk_bytes),
             refetched_bytes: refetch

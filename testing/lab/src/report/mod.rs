@@ -14,6 +14,7 @@ mod plot;
 #[cfg(test)]
 mod tests;
 mod text;
+mod time;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ pub(crate) use part::{
     Audit, Figures, Identity, InjectedFault, Joined, Limits, Packets, Part, Record, Sample,
 };
 pub(crate) use text::count;
+pub(crate) use time::{Processors, Seconds, Stage};
 
 use crate::checker::Violation;
 use crate::scenario::{Action, Scenario};
@@ -64,6 +66,7 @@ pub(crate) struct Report {
     run_seconds: f64,
     machines: usize,
     missing_machines: Vec<usize>,
+    time: time::Time,
     sites: Vec<Site>,
     joiners: Vec<Joiner>,
     faults: Vec<Fault>,
@@ -127,6 +130,7 @@ struct Joiner {
     wire_seconds: Option<f64>,
     wire_ratio: Option<f64>,
     max_lag_roots: u64,
+    time: time::Spent,
     #[serde(flatten)]
     figures: Figures,
     disk_bytes: u64,

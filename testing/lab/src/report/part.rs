@@ -9,6 +9,7 @@ use larkspur_state::FirstState;
 use serde::{Deserialize, Serialize};
 
 use super::following::{Standing, Stretch};
+use super::{Processors, Seconds, Stage};
 use crate::chain::Entry;
 use crate::checker::Findings;
 use crate::link::PlainCopy;
@@ -60,6 +61,8 @@ pub(crate) struct Part {
     pub(crate) nodes: Vec<Record>,
     pub(crate) schedule: Schedule,
     pub(crate) strikes: Vec<InjectedFault>,
+    /// What the machine's cores have done so far, once a second.
+    pub(crate) processors: Vec<(u64, Processors)>,
     /// The honest peers' processor seconds so far, over time.
     pub(crate) serving_cpu: Vec<(u64, f64)>,
     /// The bytes that they have sent so far, over time.
@@ -103,6 +106,7 @@ impl Part {
             nodes: Vec::new(),
             schedule: Schedule::default(),
             strikes: Vec::new(),
+            processors: Vec::new(),
             serving_cpu: Vec::new(),
             serving_bytes_out: Vec::new(),
             serving_device_reads: Vec::new(),
@@ -172,7 +176,11 @@ pub(crate) struct Record {
     pub(crate) disk_bytes: u64,
     /// The course of its join.
     pub(crate) samples: Vec<Sample>,
-    /// How a joiner stood after that.
+    /// How long a joiner's typical request took, and its slowest 1%.
+    pub(crate) request_ms: [Option<u64>; 2],
+    /// The processor time of its last life by thread: a joiner's until it was synced, and an honest peer's to the end.
+    pub(crate) threads: Seconds,
+    /// How a joiner stood after its join.
     pub(crate) following: Vec<Stretch<Standing>>,
     /// When its last fault was lifted, if it was not synced again by the end of the run.
     pub(crate) unsynced_since_ms: Option<u64>,
@@ -278,6 +286,10 @@ pub(crate) struct Sample {
     pub(crate) verified_bytes: u64,
     pub(crate) pivots: u64,
     pub(crate) heal_bytes: u64,
+    pub(crate) stage: Stage,
+    /// This and the next are by its own word.
+    pub(crate) disk_wait_seconds: f64,
+    pub(crate) is_short_of_cpu: bool,
 }
 
 /// One fault on one node.

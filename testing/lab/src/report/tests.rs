@@ -66,6 +66,39 @@ fn merged(change: impl FnOnce(&mut [Part; 2])) -> Report {
 }
 
 #[test]
+fn a_links_idle_time_is_named_by_what_it_waited_for() {
+    let report = merged(|parts| {
+        // Two seconds to start. Then the link is full for four, and half full for four, of which the cores are full for two.
+        let megabytes = [0.0, 0.0, 0.1, 1.1, 2.1, 3.1, 4.1, 4.6, 5.1, 5.6, 6.1, 6.1, 6.1];
+        let mut processors = Processors::default();
+        for (second, megabytes) in (0..).zip(megabytes) {
+            let (at_ms, bytes) = (CLOCK_MS + 1_000 * (1 + second), (megabytes * 1e6) as u64);
+            parts[1].nodes[0].samples.push(Sample {
+                at_ms,
+                bytes_in: bytes,
+                verified_bytes: bytes,
+                pivots: 1,
+                heal_bytes: 0,
+                stage: if second > 10 { Stage::Heal } else { Stage::Download },
+                disk_wait_seconds: 0.0,
+                is_short_of_cpu: false,
+            });
+            match second {
+                7 | 8 => processors.programs += 1.0,
+                _ => processors.idle += 1.0,
+            }
+            parts[1].processors.push((at_ms, processors));
+        }
+    });
+    let time = &report.time;
+    let phases = [&time.first_state_seconds, &time.downloaded_seconds, &time.synced_seconds];
+    assert_eq!(phases.map(|phase| phase.last), [2.0, 11.0, 12.0].map(Some));
+    let links = "receiving 51%, healing 17%, starting 16%, peers 8%, processor 8%";
+    assert_eq!(time.links.to_string(), links);
+    assert_eq!(time.joining_processors.to_string(), "idle 83%, programs 17%");
+}
+
+#[test]
 fn figures_are_put_together_from_the_machines_that_saw_them() {
     let report = merged(|_| {});
     assert!(report.ok, "{report}");

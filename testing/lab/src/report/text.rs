@@ -12,6 +12,7 @@ use super::{Fault, Joiner, Report, Return};
 /// Lists in the text stop here. The JSON and the page have them whole.
 const MAX_LINES: usize = 12;
 const SLOWEST_RETURNS: usize = 3;
+const SLOWEST_JOINERS: usize = 3;
 
 /// The headings of [`Joiner::cells`].
 pub(super) const HEADINGS: [&str; 14] = [
@@ -148,6 +149,15 @@ impl Report {
         }
     }
 
+    /// Why the last joiners were last.
+    fn write_tail(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let tail = (self.joiners.len() / 10).min(SLOWEST_JOINERS);
+        for Joiner { name, time, .. } in self.slowest().into_iter().take(tail) {
+            writeln!(f, "{name}'s link: {}; its machine: {}", time.link, time.processors)?;
+        }
+        Ok(())
+    }
+
     fn write_joiners(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let slowest = self.slowest().into_iter().take(MAX_LINES).map(Joiner::cells);
         let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(slowest).collect();
@@ -184,7 +194,8 @@ impl fmt::Display for Report {
         writeln!(f, "\n{}: {}\n", self.title, self.headline())?;
         if !self.joiners.is_empty() {
             self.write_joiners(f)?;
-            writeln!(f)?;
+            writeln!(f, "\n{}", self.time)?;
+            self.write_tail(f)?;
         }
         if let Some(copy) = &self.plain_copy {
             let (mbit, seconds) = (copy.bytes_per_second / 125e3, copy.flat_seconds);

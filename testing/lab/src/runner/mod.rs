@@ -24,6 +24,7 @@ mod node;
 mod options;
 mod play;
 mod process;
+mod processors;
 mod program;
 mod relays;
 pub(crate) mod schedule;

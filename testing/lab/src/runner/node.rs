@@ -27,7 +27,7 @@ use super::machines::{Machine, for_free, while_off};
 use super::process::Process;
 use super::topology::{Member, Role};
 use super::watch::{Awaited, Observation, Watch};
-use super::{Context, Result, first_state, folder, now_ms};
+use super::{Context, Result, first_state, folder, now_ms, processors};
 use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
@@ -296,13 +296,26 @@ impl Node {
     pub(super) fn sample(&mut self, at_ms: u64) {
         if self.member.is_joiner() && self.record.starts > 0 && self.record.joined.is_none() {
             let Figures { bytes_in, verified_bytes, pivots, heal_bytes, .. } = self.record.figures;
+            let said = self.observation().unwrap_or_default();
+            self.record.request_ms = [said.request_p50_ms, said.request_p99_ms];
             self.record.samples.push(Sample {
                 at_ms,
                 bytes_in,
                 verified_bytes,
                 pivots,
                 heal_bytes,
+                stage: said.phase,
+                disk_wait_seconds: said.disk_wait_seconds,
+                is_short_of_cpu: said.limit.as_deref() == Some("cpu"),
             });
+        }
+    }
+
+    /// Notes what its threads have cost, unless it is a joiner that has arrived.
+    fn measure_threads(&mut self) {
+        let is_due = self.member.is_larkspur() && self.record.joined.is_none();
+        if let Some(running) = self.running.as_ref().filter(|_| is_due) {
+            self.record.threads = processors::of_threads(running.process.id());
         }
     }
 
@@ -312,6 +325,7 @@ impl Node {
         let Some(arrival) = watch.and_then(Watch::take_arrival) else { return false };
         self.measure(env);
         self.sample(arrival.at_ms);
+        self.measure_threads();
         self.record.joined = Some(Joined {
             at_ms: arrival.at_ms,
             number: arrival.observation.number.unwrap_or_default(),
@@ -532,6 +546,7 @@ impl Node {
             self.record.reason = self.observation().map(|observation| observation.reason);
             self.record.disk_bytes = self.disk_bytes();
         }
+        self.measure_threads();
         self.tell(env, Note::Struck(Action::Kill));
         self.running.take().map(|running| running.process).or_else(|| self.leaving.take())
     }

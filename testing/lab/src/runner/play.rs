@@ -9,7 +9,7 @@ use super::local_run::LocalRun;
 use super::node::Node;
 use super::startup::await_nodes;
 use super::topology::{Role, wire_rate};
-use super::{Result, audit, copy, now_ms, strikes};
+use super::{Result, audit, copy, now_ms, processors, strikes};
 use crate::report::count;
 use crate::report::following;
 use crate::scenario::Expect;
@@ -21,6 +21,8 @@ const LEAD_MS: u64 = 3_000;
 const MEASURE_MS: u64 = 250;
 /// How often the part is saved. It is what a power cut of this machine takes from the figures.
 const SAVE_MS: u64 = 1_000;
+/// How often the machine's cores are looked at. The kernel counts in hundredths of a second.
+const PROCESSORS_MS: u64 = 1_000;
 /// How long, even past the timeout, nodes get to recover from the last faults before the audit.
 const RECOVERY_MS: u64 = 60_000;
 
@@ -317,6 +319,9 @@ fn measure(local_run: &mut LocalRun) -> Result<()> {
         node.note_heads();
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
+    if part.processors.last().is_none_or(|(at_ms, _)| now_ms >= at_ms + PROCESSORS_MS) {
+        part.processors.push((now_ms, processors::of_machine()));
+    }
     part.serving_cpu.push((now_ms, cpu_seconds));
     part.serving_bytes_out.push((now_ms, bytes_out));
     part.serving_device_reads.push((now_ms, device_reads));

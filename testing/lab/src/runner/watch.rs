@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::checker::Client;
 use crate::now_ms;
+use crate::report::Stage;
 
 /// How often a status is fetched: often enough for the plots, and no load worth counting.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
@@ -41,6 +42,11 @@ pub(super) struct Observation {
     pub(super) verified_bytes: u64,
     pub(super) heal_bytes: u64,
     pub(super) heal_seconds: f64,
+    pub(super) phase: Stage,
+    pub(super) limit: Option<String>,
+    pub(super) disk_wait_seconds: f64,
+    pub(super) request_p50_ms: Option<u64>,
+    pub(super) request_p99_ms: Option<u64>,
     pub(super) liars: Vec<Liar>,
 }
 

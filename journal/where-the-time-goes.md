@@ -1,0 +1,11 @@
+# Where the time of a join goes, at full size
+
+## The questions
+
+Each was written before its run. One machine has neither the cores nor the disk for either: the smaller run alone holds 40 copies of a state of 10 GB.
+
+**A. On forty small machines, with the full state, what does a joiner wait for, and what do the servers' cores do?** `fleet/four.toml` has four peers on each one-core server, and two cores for each joiner.
+It is also the rehearsal of B: it shows whether four peers fit a core, and how long each step takes.
+
+**B. On 1,000 machines, is the slowest 1% of the joins within 1.15, with 99% of roots on time, while a tenth of the servers die?** That is the brief's test (`fleet/four-on-a-thousand.toml`), and it has never been run.
+At 391 machines the joiners had one core, which was full, so that run said nothing of the network's own tail.
