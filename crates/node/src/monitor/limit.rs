@@ -9,13 +9,16 @@ use std::{fmt, mem};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Reason, Status};
+use crate::{Peer, Phase, Reason, Status};
 
 /// How many samples are judged together. Fewer would mistake one large reply for a trend.
 const WINDOW: usize = 5;
 
 /// A resource that is used to this share is the limit.
 const SATURATED: f64 = 0.85;
+
+/// Compressing adds up to a third to a server's work. Below this share of the cores that still fits.
+const SPARE_BELOW: f64 = 0.7;
 
 /// The cores are the limit if work waits for each of them for this share of the time, and for longer than it runs.
 const STARVED: f64 = 0.5;
@@ -78,6 +81,8 @@ pub(crate) struct Sample {
     pub seconds: f64,
     /// CPU time used, over the number of cores that we may use.
     pub busy_seconds: f64,
+    /// That number.
+    pub cores: f64,
     /// The time that verifying and writing have waited for a core, over that number too, if it was read.
     pub cpu_wait_seconds: Option<f64>,
     pub status: Status,
@@ -172,7 +177,11 @@ impl Gauge {
         Some(if is_starved || busy > SATURATED {
             Limit::Cpu
         } else if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
-            Limit::Disk
+            // A small block is applied by one core, however many there are.
+            let last = self.last()?;
+            let is_computing =
+                last.status.progress.phase == Phase::Follow && busy * last.cores > SATURATED;
+            if is_computing { Limit::Cpu } else { Limit::Disk }
         } else if is_capped {
             Limit::Cap
         } else if self.swings_under(SHOWS_THROUGH) {
@@ -180,6 +189,15 @@ impl Gauge {
         } else {
             Limit::Peers
         })
+    }
+
+    /// Whether more work for the processor would slow nothing down. The last two samples count by themselves, so that
+    /// a load that has just begun shows within a second.
+    pub(crate) fn has_spare_cpu(&self) -> bool {
+        let mut newest = self.samples.iter().rev();
+        let (Some(last), Some(before)) = (newest.next(), newest.next()) else { return true };
+        let busy = (last.busy_seconds - before.busy_seconds) / (last.seconds - before.seconds);
+        busy < SPARE_BELOW && self.likely_limit() != Some(Limit::Cpu)
     }
 
     /// How much of the download one peer should supply, unless we need the speed of those that we have.
@@ -234,6 +252,7 @@ mod tests {
             let mut sample = Sample {
                 seconds: second as f64,
                 busy_seconds: 0.0,
+                cores: 8.0,
                 cpu_wait_seconds: None,
                 status,
             };
@@ -252,6 +271,14 @@ mod tests {
             sample.status.progress.heal_bytes = sample.seconds as u64 * 100;
         });
         assert_eq!(gauge.verified_rate(), 130.0);
+    }
+
+    #[test]
+    fn a_node_has_no_spare_cpu_once_it_is_busy_for_a_second_or_while_others_have_the_cores() {
+        let has_spare = |adjust| gauge(None, STEADY, adjust).has_spare_cpu();
+        assert!(has_spare(|it| it.busy_seconds = it.seconds / 2.0));
+        assert!(!has_spare(|it| it.busy_seconds = (it.seconds - 18.0).max(0.0)));
+        assert!(!has_spare(|it| it.cpu_wait_seconds = Some(it.seconds)));
     }
 
     #[test]
@@ -295,6 +322,17 @@ mod tests {
             sample.status.disk_wait_seconds = sample.seconds;
         };
         assert_eq!(limit(None, STEADY, starved), Limit::Cpu);
+    }
+
+    #[test]
+    fn a_follower_that_waits_for_its_writer_blames_the_disk_unless_a_whole_core_is_busy() {
+        fn following(sample: &mut Sample, busy_cores: f64) {
+            sample.status.progress.phase = Phase::Follow;
+            sample.status.disk_wait_seconds = sample.seconds;
+            sample.busy_seconds = sample.seconds * busy_cores / sample.cores;
+        }
+        assert_eq!(limit(None, STEADY, |sample| following(sample, 0.2)), Limit::Disk);
+        assert_eq!(limit(None, STEADY, |sample| following(sample, 1.0)), Limit::Cpu);
     }
 
     #[test]

@@ -26,12 +26,13 @@ mod trust;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_store::{Error, Repair, Result, Store};
 use larkspur_sync::{ChainReader, Event, Ready, Resume, Write};
 use tracing::warn;
 
 pub use self::access::Access;
-use self::access::{Files, read_for_reported_damage};
+use self::access::read_for_reported_damage;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
@@ -53,9 +54,10 @@ pub struct Supervisor {
     /// The failure that was last logged.
     logged: Option<Error>,
     last_repair: Option<Repair>,
-    has_met_damage: bool,
     /// The number of the base that the store had when its files last needed a check.
     base_at_check: Option<u64>,
+    /// How often it has gone on after a full disk since a write last advanced the store.
+    tries_for_room: u32,
 }
 
 /// What has to be done before the store is opened again.
@@ -90,8 +92,8 @@ impl Supervisor {
             remedy: Remedy::default(),
             logged: None,
             last_repair: None,
-            has_met_damage: false,
             base_at_check: None,
+            tries_for_room: 0,
         };
         supervisor.remedy.is_reported = supervisor.damage_reports().is_any_left();
         match supervisor.folder.open() {
@@ -130,7 +132,11 @@ impl Supervisor {
         if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
             self.access.end(None);
         }
+        let before = self.reached();
         if let Some(written) = self.with_store(|store| write.run(store)) {
+            if self.reached() != before {
+                self.tries_for_room = 0;
+            }
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {
                 warn!("a block is being rolled back; the store will be reopened as it was before");
@@ -189,6 +195,11 @@ impl Supervisor {
         }
     }
 
+    /// The store's root, and the number of its base.
+    fn reached(&self) -> Option<(B256, Option<u64>)> {
+        self.store().map(|store| (store.root(), store.position().base().map(|base| base.number)))
+    }
+
     fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
         let (store, is_checked) = if let Some(store) = self.store.take() {
             (store, false)
@@ -205,18 +216,11 @@ impl Supervisor {
             return Ok(None);
         }
         let resume = Resume::of(&store)?;
-        let was_clean = self.folder.mark_running()?;
-        let files = if was_clean || is_checked {
-            Files::Sound
-        } else if self.has_met_damage || store.has_lost_mark() {
-            Files::Suspect
-        } else {
-            Files::Unchecked
-        };
-        if files != Files::Sound {
+        let is_checked = self.folder.mark_running()? || is_checked;
+        if !is_checked {
             self.base_at_check = store.base().map(|base| base.number);
         }
-        let ready = self.access.open(store.reader(), files);
+        let ready = self.access.open(store.reader(), is_checked);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
     }
@@ -246,9 +250,10 @@ impl Supervisor {
         let Some(no_room) = self.remedy.no_room.clone() else { return Ok(true) };
         let wanted_bytes = match no_room {
             Error::NeedsRoom(needed) => needed.least_bytes.max(self.folder.room_bytes),
-            _ => self.folder.room_bytes,
+            _ => self.folder.room_to_try(self.tries_for_room),
         };
         if self.folder.has_room(wanted_bytes) {
+            self.tries_for_room = self.tries_for_room.saturating_add(1);
             self.remedy.no_room = None;
             self.remedy.tries_until_compaction = 0;
             return Ok(true);
@@ -300,7 +305,7 @@ impl Supervisor {
                 self.remedy.mend = Some((store, is_checked));
                 Err(Error::Locked)
             }
-            // If there is damage at all, the check of the files after the next opening finds it.
+            // If there is damage at all, a read or the scrub finds it again.
             Err(error) => {
                 self.remedy.repair = false;
                 Err(error)
@@ -323,10 +328,7 @@ impl Supervisor {
         match failure {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
-            Error::Damaged(_) => {
-                self.remedy.repair = true;
-                self.has_met_damage = true;
-            }
+            Error::Damaged(_) => self.remedy.repair = true,
             Error::Full | Error::NeedsRoom(_) => self.remedy.no_room = Some(failure.clone()),
             _ => {}
         }

@@ -1,0 +1,1 @@
+# A range's values are compressed while both nodes have the time
