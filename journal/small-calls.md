@@ -1,0 +1,1 @@
+# Small calls wait for the disk together
