@@ -81,6 +81,11 @@ pub enum Reason {
     Healing,
     /// The state is complete, and blocks are taking it to a fresh root.
     CatchingUp,
+    /// The same, by many missed blocks in one pass.
+    Replaying {
+        /// How far that has come.
+        percent: u8,
+    },
     /// The state is complete and durable at a fresh root.
     Following,
 }
@@ -111,14 +116,17 @@ impl Reason {
             Self::CheckingFiles { .. } => "checking_files",
             Self::Downloading => "downloading",
             Self::Healing => "healing",
-            Self::CatchingUp => "catching_up",
+            Self::CatchingUp | Self::Replaying { .. } => "catching_up",
             Self::Following => "following",
         }
     }
 
     /// Whether the node is fetching what it lacks, with nothing in its way.
     pub(crate) fn is_fetching(&self) -> bool {
-        matches!(self, Self::Downloading | Self::Healing | Self::CatchingUp)
+        matches!(
+            self,
+            Self::Downloading | Self::Healing | Self::CatchingUp | Self::Replaying { .. }
+        )
     }
 
     /// Whether the node has no peers or trusts no fresh root, which another network file may change.
@@ -228,6 +236,7 @@ impl Reason {
             | Self::Downloading
             | Self::Healing
             | Self::CatchingUp
+            | Self::Replaying { .. }
             | Self::Following => return None,
         })
     }
@@ -317,6 +326,9 @@ impl fmt::Display for Reason {
                 f.write_str("healing: fetching the parts of the state that have changed")
             }
             Self::CatchingUp => f.write_str("catching up with the newest root"),
+            Self::Replaying { percent } => {
+                write!(f, "applying the missed blocks in one pass: {percent}% done")
+            }
             Self::Following => f.write_str("following the chain"),
         }
     }

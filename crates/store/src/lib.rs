@@ -71,7 +71,7 @@ pub use import::Import;
 pub use options::Options;
 pub use packed::{Packed, PackedRange};
 pub use pages::{InlineSlots, Scanned};
-pub use position::{NextBlock, Position, Progress};
+pub use position::{NextBlock, Position, Progress, Replayed};
 pub use proof_log::{EarlierPivot, Proofs};
 pub use read::{Cursor, OldBlocks, Reach, Reader, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};

@@ -22,6 +22,9 @@ pub(crate) struct Held {
     pub checked: CheckedBlocks,
     /// See [`Store::waiting_hashes`].
     pub waiting: Vec<B256>,
+    /// See [`Store::replay_room_bytes`] and [`Store::replay_bytes`].
+    pub replay_room_bytes: Option<usize>,
+    pub replay_bytes: usize,
 }
 
 impl Held {
@@ -38,6 +41,8 @@ impl Held {
             tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),
             waiting: store.waiting_hashes(),
+            replay_room_bytes: store.replay_room_bytes(),
+            replay_bytes: store.replay_bytes(),
         }
     }
 

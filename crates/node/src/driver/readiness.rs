@@ -57,6 +57,9 @@ pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
             return Reason::NoFreshRoot { age: Some(age) };
         }
     }
+    if let Some(share) = shared.store.reader().and_then(|reader| reader.replayed_share()) {
+        return Reason::Replaying { percent: (share * 100.0) as u8 };
+    }
     match report.progress.phase {
         Phase::Follow if shared.store.waits_for_check() => {
             let share = shared.store.reader().map_or(0.0, |reader| reader.checked_share());

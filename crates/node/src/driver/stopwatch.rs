@@ -19,7 +19,9 @@ pub(super) struct Stopwatch(Mutex<Option<Times>>);
 #[derive(Clone, Copy, Default)]
 struct Times {
     elapsed: Duration,
-    /// How long the store's threads have waited for a core since the job became slow.
+    /// What that was when the job last ended a step.
+    step_began: Duration,
+    /// How long the store's threads have waited for a core since then, once the job was slow.
     cpu_wait: Duration,
     /// The last reading of their whole wait.
     cpu_wait_reading: Option<Duration>,
@@ -45,15 +47,23 @@ impl Stopwatch {
         }
     }
 
+    /// Notes that a job of many steps has ended one, and so is not stalled.
+    pub(super) fn on_step(&self) {
+        if let Some(times) = &mut *self.0.lock() {
+            times.step_began = times.elapsed;
+            times.cpu_wait = Duration::ZERO;
+        }
+    }
+
     /// The age of the job that is under way, or zero.
     pub(super) fn elapsed(&self) -> Duration {
         self.0.lock().unwrap_or_default().elapsed
     }
 
-    /// The same, less the time that it has waited for a core.
+    /// The same for its present step, less the time that it has waited for a core.
     pub(super) fn stalled(&self) -> Duration {
         let times = self.0.lock().unwrap_or_default();
-        times.elapsed.saturating_sub(times.cpu_wait)
+        times.elapsed.saturating_sub(times.step_began + times.cpu_wait)
     }
 }
 
@@ -82,6 +92,9 @@ mod tests {
                 watch.advance(second, || (100 + step.min(12)) * second);
             }
             assert_eq!((watch.elapsed(), watch.stalled()), (20 * second, 8 * second));
+            watch.on_step();
+            watch.advance(second, || 112 * second);
+            assert_eq!((watch.elapsed(), watch.stalled()), (21 * second, second));
         });
     }
 }

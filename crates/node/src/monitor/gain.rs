@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use alloy_primitives::B256;
 
 use super::{Limit, SAMPLE_INTERVAL};
-use crate::{Phase, Progress, Status};
+use crate::{Phase, Progress, Reason, Status};
 
 /// One or two can be lost by chance, and the next two heal passes are hurried.
 const FUTILE_ROUNDS: u64 = 4;
@@ -119,11 +119,11 @@ impl Gain {
         }
     }
 
-    /// Whether the wait for the next root has had its round, and a block is still arriving.
+    /// Whether the wait for the next root has had its round, and a block is still arriving or a replay goes on.
     fn is_in_long_block(&self, now: &Status) -> bool {
         let since = self.reached.back().map_or(0.0, |it| it.at_seconds);
-        now.progress.phase == Phase::Follow
-            && now.is_block_arriving
+        let is_arriving = now.progress.phase == Phase::Follow && now.is_block_arriving;
+        (is_arriving || matches!(now.reason, Reason::Replaying { .. }))
             && self.worked_seconds - since >= round_seconds(now)
     }
 
@@ -184,7 +184,6 @@ fn round_seconds(status: &Status) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Reason;
 
     /// A node on a chain with a root every second.
     struct Watched {

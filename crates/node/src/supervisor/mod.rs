@@ -129,13 +129,14 @@ impl Supervisor {
         })
     }
 
-    /// Makes one of the engine's writes. If `go_on` ends the compaction before it, it is not made, and the store must be closed.
+    /// Makes one of the engine's writes. If `go_on` ends it, or the compaction before it, the store must be closed.
     pub fn write(&mut self, write: Write, go_on: impl Fn() -> bool) {
-        if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
+        if self.with_store(|store| write.make_room(store, &go_on)) == Some(false) {
             self.access.end(None);
         }
         let before = self.reached();
-        if let Some(written) = self.with_store(|store| write.run(store)) {
+        if let Some(written) = self.with_store(|store| write.run_while(store, go_on)) {
+            let Some(written) = written else { return self.access.end(None) };
             if self.reached() != before {
                 self.tries_for_room = 0;
             }

@@ -49,6 +49,8 @@ pub(crate) struct BlockLog {
     bytes: AtomicU64,
     /// What it may take beyond its part of the slack.
     extra_bytes: AtomicU64,
+    /// The least that this is, for blocks that wait for a replay. They are in memory too.
+    replay_bytes: AtomicU64,
     least_budget_bytes: u64,
     ancestors: Mutex<Ancestors>,
     /// Those that are durable, which clients read without waiting for the disk.
@@ -85,6 +87,7 @@ impl BlockLog {
             state: Mutex::new(state),
             bytes: AtomicU64::new(0),
             extra_bytes: AtomicU64::new(0),
+            replay_bytes: AtomicU64::new(0),
             least_budget_bytes: budget_bytes,
             ancestors: Mutex::default(),
             source_notes: Mutex::default(),
@@ -259,7 +262,27 @@ impl BlockLog {
         let state = self.state.lock();
         let blocks = state.contents.of(Kind::Checked);
         let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
-        state.read(ends(waiting, self.least_budget_bytes, self.least_budget_bytes))
+        let first_bytes = self.least_budget_bytes + self.replay_bytes();
+        state.read(ends(waiting, first_bytes, self.least_budget_bytes))
+    }
+
+    pub(crate) fn replay_bytes(&self) -> u64 {
+        self.replay_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_replay_bytes(&self, bytes: u64) {
+        self.replay_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Sets those, up to `most_bytes`, if more blocks wait than would be [read](Self::waiting) otherwise.
+    pub(crate) fn resume_replay(&self, most_bytes: u64) {
+        let state = self.state.lock();
+        let blocks = state.contents.of(Kind::Checked);
+        let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
+        let bytes: u64 = waiting.map(Entry::bytes).sum();
+        if bytes > 2 * self.least_budget_bytes {
+            self.set_replay_bytes(bytes.min(most_bytes));
+        }
     }
 
     /// Up to `count` checked blocks that parent hashes lead to from `last`, with its own, oldest first.
@@ -376,7 +399,8 @@ impl BlockLog {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let mut state = self.state.lock();
-        state.budget_bytes = self.least_budget_bytes + self.extra_bytes.load(Ordering::Relaxed);
+        let extra_bytes = self.extra_bytes.load(Ordering::Relaxed).max(self.replay_bytes());
+        state.budget_bytes = self.least_budget_bytes + extra_bytes;
         let mut changed = change(&mut state);
         if changed.is_ok()
             && !self.folder.is_read_only()

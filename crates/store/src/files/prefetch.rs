@@ -15,6 +15,9 @@ pub(super) const BLOCK_BYTES: u64 = 4 << 10;
 /// The same for deltas that are to be held. A cloud volume reads this much in the time of one more I/O.
 const DELTA_GAP_BYTES: u64 = 32 << 10;
 
+/// A cloud volume that does all the I/Os that it may moves all the bytes that it may, if each has this many.
+const BYTES_PER_IO: u64 = 42_000;
+
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
 const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
 
@@ -42,6 +45,22 @@ impl Log {
     /// Has the device start on all of `records` at once. Read one by one, they take ten times as long.
     pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
         self.prefetch_runs(records.filter(|record| !self.deltas().has(*record)), BLOCK_BYTES);
+    }
+
+    /// The same for very many. It reads over gaps between them for as long as a cloud volume would run out of I/Os
+    /// before it ran out of bytes.
+    pub(crate) fn prefetch_densely(&self, records: &[Location]) {
+        let lacking = Vec::from_iter(records.iter().copied().filter(|it| !self.deltas().has(*it)));
+        let are_too_short = |gap_bytes| {
+            let runs = runs(lacking.iter().copied(), gap_bytes);
+            let bytes: u64 = runs.iter().map(|(_, run)| run.end - run.start).sum();
+            bytes < (runs.len() as u64 + bytes / ASKED_TOGETHER_BYTES) * BYTES_PER_IO
+        };
+        let mut gap_bytes = BLOCK_BYTES;
+        while gap_bytes < DELTA_GAP_BYTES && are_too_short(gap_bytes) {
+            gap_bytes *= 2;
+        }
+        self.prefetch_runs(lacking.into_iter(), gap_bytes);
     }
 
     fn prefetch_runs(&self, records: impl Iterator<Item = Location>, gap_bytes: u64) {

@@ -190,6 +190,15 @@ impl Maintenance {
             .min(MAX_OLD_BLOCKS_BYTES)
     }
 
+    /// What blocks that wait for a replay may take: the memory for history, and the most room that old blocks can have.
+    pub(crate) fn room_for_replay(&self, writer: &Writer) -> usize {
+        let bytes = (writer.meta().stored_bytes / OLD_BLOCKS_DIVISOR)
+            .min(MAX_OLD_BLOCKS_BYTES)
+            .min(writer.options().history_bytes as u64);
+        let new_bytes = bytes.saturating_sub(writer.shared().blocks.extra_bytes());
+        if self.has_disk_for(writer, new_bytes) { bytes as usize } else { 0 }
+    }
+
     /// What the undo log may take. It makes way for any write to the log, so under the size limit it can have the room
     /// that is kept for those, and nothing is compacted for it. Of the disk it gets only what is plainly spare.
     pub(crate) fn room_for_undo_log(&self, writer: &Writer) -> u64 {
@@ -213,7 +222,8 @@ impl Maintenance {
     /// besides, so it leaves only half for history.
     pub(crate) fn oldest_within_memory(&self, writer: &Writer) -> Version {
         let divisor = if self.writes_large_block { 2 } else { 1 };
-        let history_bytes = writer.options().history_bytes / divisor;
+        let replay_bytes = writer.shared().blocks.replay_bytes() as usize;
+        let history_bytes = writer.options().history_bytes.saturating_sub(replay_bytes) / divisor;
         let code_bytes = (history_bytes as u64 / 2).min(self.collector.memory_bytes());
         let index = writer.shared().index.read();
         let oldest = index.oldest_within(history_bytes - code_bytes as usize);

@@ -142,7 +142,8 @@ impl Maintenance {
         let shared = writer.shared();
         let options = writer.options();
         let history_bytes = if holds_root {
-            shared.index.read().history_bytes() + self.collector.memory_bytes() as usize
+            let other_bytes = self.collector.memory_bytes() + shared.blocks.replay_bytes();
+            shared.index.read().history_bytes() + other_bytes as usize
         } else {
             options.history_bytes
         };

@@ -11,7 +11,7 @@ pub(super) fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Position> {
     let has_lost_records = bool::decode(input)?;
     let base = optional(input)?;
     let written_to = optional(input)?;
-    let progress = Progress { highest_target: 0, written_to, next_block: optional(input)? };
+    let progress = Progress { written_to, next_block: optional(input)?, ..Progress::default() };
     Ok(match base {
         Some(base) if is_provisional && is_on_trial => Position::Returning(base),
         Some(base) if is_provisional => Position::Moving(base, progress),

@@ -14,6 +14,7 @@
 mod encoding;
 mod format_10;
 
+use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::{Header, TrustedHeader};
 
@@ -63,6 +64,19 @@ pub struct Progress {
     pub written_to: Option<TrustedHeader>,
     /// The first block that has not been applied to a download, if that is being rolled forward.
     pub next_block: Option<NextBlock>,
+    /// How far a replay has come, if nothing else has been written since.
+    pub replayed: Option<Box<Replayed>>,
+}
+
+/// The place in a [replay](crate::Store::replay) before which all changes have been written.
+#[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct Replayed {
+    /// The hash of the header of its last block.
+    pub last: B256,
+    /// The key of the next account.
+    pub account: B256,
+    /// That of its next slot, or zero if the account has not been begun.
+    pub slot: B256,
 }
 
 /// The first block that a store lacks.
@@ -256,6 +270,7 @@ impl Progress {
             // The blocks after the base overwrite what later ones have rolled forward.
             next_block: later.next_block.or(self.next_block.filter(|_| later.written_to.is_none())),
             written_to: later.written_to.or(self.written_to),
+            replayed: later.replayed,
         }
     }
 }

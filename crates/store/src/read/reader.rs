@@ -48,6 +48,7 @@ pub(super) struct Published {
     disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
     checked: (LogPosition, f64),
+    replayed_share: Option<f64>,
 }
 
 /// The room that the parts of a store take on disk, in bytes.
@@ -82,6 +83,7 @@ impl Reader {
             sharing: Sharing::default(),
             disk_use: None,
             checked: Default::default(),
+            replayed_share: None,
             working,
         };
         Self { shared, published: Arc::new(RwLock::new(published)), options: Arc::new(options) }
@@ -368,6 +370,15 @@ impl Reader {
     /// How far [`Self::check_files`] has come, from 0 to 1.
     pub fn checked_share(&self) -> f64 {
         self.published.read().checked.1
+    }
+
+    /// How far a [replay](crate::Store::replay) has come, from 0 to 1, while one is under way.
+    pub fn replayed_share(&self) -> Option<f64> {
+        self.published.read().replayed_share
+    }
+
+    pub(crate) fn set_replayed_share(&self, share: Option<f64>) {
+        self.published.write().replayed_share = share;
     }
 
     /// Whether nobody else has a reader or a view. The writer has one reference itself.

@@ -96,6 +96,7 @@ impl Store {
         self.heal_bytes = self.provisional.disk_bytes as usize;
         self.if_there_is_room(Self::redo_lost_writes)?;
         self.hold_head();
+        self.prepare_for_replay();
         self.refill_header_log();
         self.publish_disk_use();
         Ok(())

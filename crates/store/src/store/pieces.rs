@@ -10,7 +10,7 @@ use larkspur_chain::TrustedHeader;
 
 use super::{Store, Written};
 use crate::meta::Meta;
-use crate::position::{NextBlock, Progress};
+use crate::position::{NextBlock, Progress, Replayed};
 use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
@@ -31,6 +31,8 @@ pub(super) enum Goal<'a> {
     Before(NextBlock),
     /// A heal, up to and with this header's block.
     Past(&'a TrustedHeader),
+    /// Nearer to the root with this number, by a replay that has come so far.
+    Replay(u64, &'a Replayed),
     /// To all of this header's root, which its last piece declares.
     Complete(&'a TrustedHeader),
     /// The same, by blocks that are known to lead there from all of the base's state.
@@ -41,7 +43,7 @@ impl Goal<'_> {
     /// See [`Progress::highest_target`].
     fn target(self) -> u64 {
         match self {
-            Self::Toward(number) => number,
+            Self::Toward(number) | Self::Replay(number, _) => number,
             Self::Before(next_block) => next_block.number.saturating_sub(1),
             // These blocks say nothing of how far the heal under them has gone, which may not be known.
             Self::Past(_) => 0,
@@ -51,7 +53,7 @@ impl Goal<'_> {
 
     /// That of a part of the write which is not the last.
     pub(super) fn partly(self) -> Self {
-        Self::Toward(self.target())
+        if matches!(self, Self::Replay(..)) { self } else { Self::Toward(self.target()) }
     }
 
     fn progress(self) -> Progress {
@@ -59,6 +61,9 @@ impl Goal<'_> {
         match self {
             Self::Before(next_block) => Progress { next_block: Some(next_block), ..progress },
             Self::Past(header) => Progress { written_to: Some(header.clone()), ..progress },
+            Self::Replay(_, from) => {
+                Progress { replayed: Some(Box::new(from.clone())), ..progress }
+            }
             Self::Toward(_) | Self::Complete(_) | Self::Checked(_) => progress,
         }
     }
@@ -110,7 +115,8 @@ impl Store {
         goal: Goal<'_>,
     ) -> Result<Written> {
         self.writer.make_way_for(set.edits.len());
-        let is_proven = set.roots == StorageRoots::Named;
+        // The blocks of a replay are in the block log, so its writes can wait for a checkpoint too.
+        let is_proven = set.roots == StorageRoots::Named || matches!(goal, Goal::Replay(..));
         let mut piece = Piece::whole(set);
         let mut debts = Vec::new();
         if self.head().is_some() {

@@ -110,7 +110,8 @@ impl Store {
         let options = self.writer.options();
         let index = self.writer.shared().index.read();
         self.heal_bytes > options.heal_bytes
-            || newest.version() < index.oldest_within(options.undo_bytes())
+            || newest.version()
+                < index.oldest_within(options.undo_bytes().saturating_sub(self.replay_bytes()))
     }
 
     /// Works out consecutive blocks as one step, in which each touched node is hashed once.

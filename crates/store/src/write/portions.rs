@@ -62,6 +62,30 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         self.next_change == self.count && self.next_code == self.codes.len()
     }
 
+    /// The keys of the next account and of its next slot. The latter is zero if the account has not been begun.
+    pub(crate) fn next_keys(&self) -> (B256, B256) {
+        if self.next_change == self.count {
+            return (B256::repeat_byte(u8::MAX), B256::ZERO);
+        }
+        (*self.key(self.next_change), self.next_slot.unwrap_or_default())
+    }
+
+    /// Leaves out all before those keys, which another has given for the same blocks.
+    pub(crate) fn skip_to(&mut self, account: B256, slot: B256) {
+        self.next_change = (0..self.count).take_while(|at| *self.key(*at) < account).count();
+        self.next_slot = Some(slot).filter(|slot| !slot.is_zero());
+    }
+
+    /// Changes the size of the portions to come. The least is room for an account and its code, with some slots.
+    pub(crate) fn set_most_items(&mut self, items: usize) {
+        self.most_items = items.max(16);
+    }
+
+    /// How much has been handed out, from 0 to 1.
+    pub(crate) fn share_taken(&self) -> f64 {
+        self.next_change as f64 / self.count.max(1) as f64
+    }
+
     /// How many changes of accounts there are in all.
     pub(super) fn count(&self) -> usize {
         self.count
@@ -88,7 +112,7 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         std::iter::from_fn(move || {
             let changes = (next < at.end).then(|| self.of_account(next))?;
             next = changes.end;
-            Some((*self.key(changes.start), merge(self, changes)))
+            Some((*self.key(changes.start), merge(self, changes, None, usize::MAX)))
         })
     }
 
@@ -148,8 +172,10 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         let changes = self.of_account(self.next_change);
         let account = key(self.blocks, self.place(changes.start));
         if !gaps.contains(account) {
-            let change = merge(self, changes.clone());
             let debt = debts.and_then(|debts| debts.get(account));
+            // Slots in the gaps of a debt take no room.
+            let most_slots = if debt.is_some() { usize::MAX } else { self.room };
+            let change = merge(self, changes.clone(), self.next_slot, most_slots);
             self.add_account(*account, &change, debt.map(|debt| &debt.gaps), batch);
         }
         if self.next_slot.is_none() {
@@ -214,8 +240,14 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
     }
 }
 
-/// One change that does what these, oldest first, do to their account.
-fn merge<'a, B: BlockChanges>(all: &Portions<'a, B>, changes: Range<usize>) -> AccountEdit<'a> {
+/// One change that does what these, oldest first, do to their account. Of its slots it has at least the first
+/// `most_slots` from `first_slot` on, and not many more are ever decoded together.
+fn merge<'a, B: BlockChanges>(
+    all: &Portions<'a, B>,
+    changes: Range<usize>,
+    first_slot: Option<B256>,
+    most_slots: usize,
+) -> AccountEdit<'a> {
     let change = |at| {
         let (block, at) = all.place(at);
         all.blocks[block as usize].account(at as usize)
@@ -223,14 +255,33 @@ fn merge<'a, B: BlockChanges>(all: &Portions<'a, B>, changes: Range<usize>) -> A
     if changes.len() == 1 {
         return change(changes.start);
     }
-    let changes = Vec::from_iter(changes.map(change));
+    let mut decoded = Vec::new();
+    let mut slots = 0;
+    for next in changes.map(change) {
+        if slots > most_slots {
+            decoded = vec![merge_decoded(&decoded, first_slot, most_slots)];
+            slots = 0;
+        }
+        slots += next.slots.len();
+        decoded.push(next);
+    }
+    merge_decoded(&decoded, first_slot, most_slots)
+}
+
+fn merge_decoded(
+    changes: &[AccountEdit<'_>],
+    first_slot: Option<B256>,
+    most_slots: usize,
+) -> AccountEdit<'static> {
     let update = changes[1..].iter().fold(changes[0].update, |all, next| all.then(next.update));
     let wipe =
         changes.iter().rposition(|change| change.wipe || change.update == AccountUpdate::Delete);
     let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
-    let mut slots = Vec::from_iter(newest_first.flat_map(|change| change.slots.iter()));
+    let slots = newest_first.flat_map(|change| change.slots.iter());
+    let mut slots = Vec::from_iter(slots.filter(|(key, _)| Some(**key) >= first_slot));
     slots.sort_by_key(|(key, _)| *key);
     slots.dedup_by_key(|(key, _)| *key);
+    slots.truncate(most_slots);
     let slots = slots.into_iter().map(|(key, value)| (*key, value)).collect();
     AccountEdit { update, wipe: wipe.is_some(), slots: Cow::Owned(slots) }
 }

@@ -28,6 +28,10 @@ const MAX_PATIENCE_SHARE: f64 = 0.75;
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
+/// A block takes at least this much of what is reserved for a replay. So does a header of 256 validators, and each step
+/// of the engine goes through all blocks that wait.
+const LEAST_RESERVED_BYTES: usize = 16 << 10;
+
 /// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
 const MAX_HANDOVERS_BYTES: usize = 128 << 10;
 
@@ -41,6 +45,11 @@ pub(crate) struct Fetcher {
     max_bytes: usize,
     /// The most that the wanted blocks may take. They are only in memory until they are applied.
     lookahead_bytes: usize,
+    /// What they may take beyond that, for a replay, as far as they are durable. Those before this number are.
+    reserved_bytes: usize,
+    saved_before: u64,
+    /// Whether more will be wanted once those that have come are durable.
+    waits_for_saving: bool,
     root_interval: Duration,
     /// The number of the newest header.
     newest: u64,
@@ -66,6 +75,9 @@ impl Fetcher {
             chain: chain.reader().clone(),
             max_bytes: config.block_cache_bytes,
             lookahead_bytes: config.block_lookahead_bytes(),
+            reserved_bytes: 0,
+            saved_before: 0,
+            waits_for_saving: false,
             root_interval: config.network.root_interval,
             newest: 0,
             wanted: 0..0,
@@ -86,6 +98,23 @@ impl Fetcher {
         !self.lacking.is_empty()
     }
 
+    /// What a replay of so many `bytes` of blocks needs to have reserved.
+    pub(crate) fn reserve_for(&self, bytes: usize) -> usize {
+        if bytes > self.lookahead_bytes { bytes } else { 0 }
+    }
+
+    /// Takes in the `bytes` that are reserved, and the number before which the blocks that wait are durable.
+    pub(crate) fn set_reserve(&mut self, bytes: usize, saved_before: u64) {
+        self.reserved_bytes = bytes;
+        self.saved_before = saved_before;
+    }
+
+    /// The first block that has not come and that there is room for, unless that is the newest.
+    pub(crate) fn next_to_gather(&self) -> Option<u64> {
+        let after_saving = self.waits_for_saving.then_some(self.wanted.end);
+        self.lacking.first().copied().or(after_saving).filter(|number| *number < self.newest)
+    }
+
     /// Wants all blocks after `number`, as [`Self::want`] does.
     pub(crate) fn want_after(&mut self, number: Option<u64>, chain: &Chain) {
         self.want(number.map_or(u64::MAX, |number| number.saturating_add(1))..u64::MAX, chain);
@@ -100,16 +129,30 @@ impl Fetcher {
         self.blocks.trim(oldest.min(after_base), next, self.max_bytes);
         self.wanted = next..next;
         self.lacking.clear();
+        self.waits_for_saving = false;
         let Some(newest) = chain.headers().newest() else { return };
         self.newest = newest.number;
         if !chain.can_check_block(next) {
             return;
         }
         let mut bytes = 0;
+        let mut reserved_bytes = 0;
+        let mut unsaved_bytes = 0;
         for number in numbers.take_while(|number| *number <= newest.number) {
-            bytes += self.size(number);
+            let size = self.size(number);
+            bytes += size;
+            if number >= self.saved_before {
+                unsaved_bytes += size;
+            }
             if bytes > self.lookahead_bytes && number > next {
-                break;
+                reserved_bytes += size.max(LEAST_RESERVED_BYTES);
+                if reserved_bytes > self.reserved_bytes {
+                    break;
+                }
+                if unsaved_bytes > self.lookahead_bytes && number > self.saved_before {
+                    self.waits_for_saving = true;
+                    break;
+                }
             }
             self.wanted.end = number + 1;
             if !self.blocks.contains(number) {

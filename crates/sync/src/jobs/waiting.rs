@@ -26,6 +26,9 @@ pub(crate) struct WaitingBlocks {
     unsaved: BTreeMap<u64, Duration>,
     /// The number of the last block that is saved, if any is.
     last_saved: Option<u64>,
+    /// The first block from `next` on that is not saved, and the same once the checkpoint under way has ended.
+    saved_before: u64,
+    saving_before: u64,
     /// The first block that the node would fetch if it crashed now.
     next: u64,
     /// The first of those that can be applied to the tip, or to the base under it.
@@ -42,6 +45,8 @@ impl WaitingBlocks {
         Self {
             unsaved: unsaved.map(|it| (it.signed.header.number, Duration::ZERO)).collect(),
             last_saved: saved.last().map(|it| it.signed.header.number),
+            saved_before: 0,
+            saving_before: 0,
             next: 0,
             first_for_tip: 0,
             max_bytes,
@@ -86,6 +91,16 @@ impl WaitingBlocks {
         since
     }
 
+    /// Notes that a checkpoint has ended.
+    pub(crate) fn on_saved(&mut self) {
+        self.saved_before = self.saving_before;
+    }
+
+    /// The blocks that wait are durable up to this number.
+    pub(crate) fn saved_before(&self) -> u64 {
+        self.saved_before
+    }
+
     /// The blocks to save in place of those that are saved.
     pub(crate) fn take(&mut self) -> Vec<SavedBlock> {
         let mut waiting = Vec::new();
@@ -99,6 +114,9 @@ impl WaitingBlocks {
             }
         }
         waiting.reverse();
+        let numbers = waiting.iter().map(SavedBlock::number);
+        self.saving_before =
+            numbers.fold(self.next, |end, number| end.saturating_add((number == end).into()));
         let mut unsaved = std::mem::take(&mut self.unsaved);
         unsaved.retain(|number, _| !self.is_needed(*number));
         self.unsaved = unsaved;

@@ -41,6 +41,10 @@ pub(crate) enum Change {
         /// Whether the node has yet to catch up, so that no reader expects the roots that this skips.
         is_after_absence: bool,
     },
+    /// The same for [`Store::replay`].
+    Replay { blocks: Vec<(TrustedHeader, Bytes)>, is_after_absence: bool },
+    /// Nothing changes, but so many bytes are [left](Store::reserve_for_replay) to blocks that wait.
+    Reserve(usize),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// The same for [`Store::roll_forward_over_debts`].
@@ -65,6 +69,7 @@ impl Change {
     pub(crate) fn block_bytes(&self) -> usize {
         match self {
             Self::Blocks { blocks, .. }
+            | Self::Replay { blocks, .. }
             | Self::RollForward(blocks, _)
             | Self::RollOverDebts(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Self::Submitted { block, .. } => block.len(),
@@ -74,6 +79,7 @@ impl Change {
             | Self::Rewind(_)
             | Self::ReadDebts
             | Self::KeepPivot(_)
+            | Self::Reserve(_)
             | Self::Declare(_)
             | Self::Confirmed(..) => 0,
         }
@@ -84,6 +90,7 @@ impl Change {
         match self {
             Self::Healed(_, pivot) => Some(*pivot),
             Self::Blocks { blocks, .. }
+            | Self::Replay { blocks, .. }
             | Self::RollForward(blocks, _)
             | Self::RollOverDebts(blocks, _) => Some(blocks.last()?.0.number),
             _ => None,
@@ -108,7 +115,7 @@ pub(crate) enum Outcome {
     Rewound(Written),
     /// The store has not got all the way back to an ancestor.
     NotRewound(Written),
-    /// A validator's block was saved, and the state is as it was.
+    /// A validator's block was saved, or room was reserved, and the state is as it was.
     Saved,
     /// The store is complete and durable at its new base.
     Declared,
@@ -148,6 +155,16 @@ impl Write {
 
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
+        Ok(self.run_while(store, || true)?.expect("nothing has ended it"))
+    }
+
+    /// The same, but a change that can take minutes asks `go_on` before each step. If that ends it, there is no result,
+    /// and the store must be opened again.
+    pub fn run_while(
+        self,
+        store: &mut Store,
+        go_on: impl Fn() -> bool,
+    ) -> Result<Option<WriteResult>> {
         store.allow_giving_up(self.given_up);
         let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
@@ -166,6 +183,7 @@ impl Write {
                 Outcome::Stored(all_debts(store))
             }
             Change::Declare(header) => {
+                store.reserve_for_replay(0, go_on)?;
                 store.declare(header)?;
                 store.save_applied(&[])?;
                 Outcome::Declared
@@ -181,11 +199,18 @@ impl Write {
                 Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
             }
             Change::Blocks { blocks, is_after_absence } => {
-                store.reader().note_merged(blocks.iter().rev().skip(1).map(|(header, _)| header));
-                if let [(first, _), .., (last, _)] = &blocks[..] {
-                    store.reader().give_up_roots(first.number..last.number, is_after_absence);
-                }
+                note_merged(&blocks, is_after_absence, &store.reader());
                 Outcome::Applied(follow(&blocks, store)?)
+            }
+            Change::Replay { blocks, is_after_absence } => {
+                note_merged(&blocks, is_after_absence, &store.reader());
+                let Some(applied) = store.replay(&blocks, go_on)? else { return Ok(None) };
+                keep_if_right(&applied, &blocks, store)?;
+                Outcome::Applied(applied)
+            }
+            Change::Reserve(bytes) => {
+                store.reserve_for_replay(bytes, go_on)?;
+                Outcome::Saved
             }
             Change::Submitted { block, header, role } => {
                 Outcome::Applied(submit(block, header, role, store)?)
@@ -195,7 +220,7 @@ impl Write {
                 Outcome::Saved
             }
         };
-        Ok(WriteResult { outcome, held: Held::of(store) })
+        Ok(Some(WriteResult { outcome, held: Held::of(store) }))
     }
 }
 
@@ -214,15 +239,32 @@ fn all_debts(store: &Store) -> Written {
     }
 }
 
+/// Tells readers that only the last root of these blocks will be held.
+fn note_merged(blocks: &[(TrustedHeader, Bytes)], is_after_absence: bool, reader: &Reader) {
+    reader.note_merged(blocks.iter().rev().skip(1).map(|(header, _)| header));
+    if let [(first, _), .., (last, _)] = blocks {
+        reader.give_up_roots(first.number..last.number, is_after_absence);
+    }
+}
+
+fn keep_if_right(
+    applied: &Applied,
+    blocks: &[(TrustedHeader, Bytes)],
+    store: &Store,
+) -> Result<()> {
+    if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
+        store.save_applied(&Vec::from_iter(blocks.iter().map(SavedBlock::of)))?;
+    }
+    Ok(())
+}
+
 /// Applies peers' blocks, and keeps the last of them for other peers if they are right.
 fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Applied> {
     loop {
         let run;
         (run, blocks) = blocks.split_at(store.blocks_to_merge(blocks));
         let applied = store.apply(run, Sender::Peer)?;
-        if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
-            store.save_applied(&Vec::from_iter(run.iter().map(SavedBlock::of)))?;
-        }
+        keep_if_right(&applied, run, store)?;
         if blocks.is_empty() || !matches!(applied, Applied::Checked) {
             return Ok(applied);
         }

@@ -20,8 +20,6 @@ use crate::peers::Peer;
 #[derive(Debug)]
 pub(super) struct Follower {
     root_interval: Duration,
-    /// See [`Config::merged_bytes`].
-    merged_bytes: usize,
     tip: Option<TrustedHeader>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
@@ -43,7 +41,6 @@ impl Follower {
         let root_interval = config.network.root_interval;
         Self {
             root_interval,
-            merged_bytes: config.merged_bytes(),
             tip,
             behind_since: None,
             patience: Patience::new(root_interval),
@@ -131,18 +128,19 @@ impl Follower {
         self.behind_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The blocks to apply to the tip, if the next one is here. The store need
+    /// The blocks to apply to the tip, up to `max_bytes`, if the next one is here. The store need
     /// not hold the roots that it `may_skip`.
     pub(super) fn next_blocks(
         &self,
         chain: &Chain,
+        max_bytes: usize,
         may_skip: impl Fn(&TrustedHeader) -> bool,
     ) -> Option<Vec<(TrustedHeader, Bytes)>> {
         let head = self.tip.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
         }
-        let run = chain.blocks().run(head.number.checked_add(1)?, usize::MAX, self.merged_bytes);
+        let run = chain.blocks().run(head.number.checked_add(1)?, usize::MAX, max_bytes);
         let mut run = chain.blocks_to_apply(head, run);
         if self.caught_up {
             run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);

@@ -28,7 +28,7 @@ const GAINING_PACE: u32 = 2;
 
 /// Far behind, they must also come at this many bytes a second, which is half of a home's uplink, or else so
 /// fast that they would catch up within [`PATIENCE_ROOTS`]. A gang may have kept old blocks to hand them out slowly.
-const FAIR_RATE: f64 = 1_000_000.0;
+pub(super) const FAIR_RATE: f64 = 1_000_000.0;
 
 /// A heal that has not gained on the chain doubles the time that blocks may lose, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;

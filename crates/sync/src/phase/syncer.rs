@@ -5,6 +5,7 @@ mod download;
 mod fellows;
 mod next_root;
 mod proofs;
+mod replay;
 mod replies;
 mod rewind;
 mod writes;
@@ -17,6 +18,7 @@ use larkspur_trie::VerifiedNodes;
 use larkspur_wire::Reputation;
 
 use self::proofs::SavedProofs;
+use self::replay::Gathering;
 use super::block_pace::BlockPace;
 use super::follower::Follower;
 use super::patience::SHORT_PATIENCE;
@@ -96,6 +98,9 @@ pub(crate) struct Syncer {
     fetcher: Fetcher,
     submissions: Submissions,
     follower: Follower,
+    gathering: Gathering,
+    /// See [`Config::merged_bytes`].
+    merged_bytes: usize,
     pace: BlockPace,
     root_interval: Duration,
     /// How long peers hold a root.
@@ -137,6 +142,7 @@ impl Syncer {
         if held.position.base().is_none() && stored_bytes > 0 {
             pivot.wait_for_a_recent_head();
         }
+        let follower = Follower::new(config, tip);
         Self {
             mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config, nodes),
@@ -152,7 +158,9 @@ impl Syncer {
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions: carried.submissions,
-            follower: Follower::new(config, tip),
+            gathering: Gathering::new(follower.patience().usual()),
+            follower,
+            merged_bytes: config.merged_bytes(),
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,

@@ -3,6 +3,7 @@
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
+use super::replay::Replay;
 use super::{Context, Mode, Syncer, may_come};
 use crate::chain::Chain;
 use crate::jobs::Change;
@@ -14,6 +15,7 @@ impl Syncer {
     /// Takes the store one step further, if it can go without a peer's reply.
     pub(crate) fn advance(&mut self, context: Context<'_>) {
         let Context { chain, now, .. } = context;
+        self.fetcher.set_reserve(self.held.replay_bytes, self.waiting_blocks.saved_before());
         let head = match &self.mode {
             // New blocks are fetched and passed on while the writer is busy.
             Mode::Committing { was_complete: true } => {
@@ -38,7 +40,19 @@ impl Syncer {
         } else if let Some(header) = reached {
             return self.declare(header, context);
         }
-        let blocks = self.next_blocks(context);
+        let mut blocks = self.next_blocks(context);
+        if let Some((Change::Blocks { blocks: next, is_after_absence }, _)) = &blocks {
+            match self.replay(next, context) {
+                Some(Replay::Reserve(bytes)) => return self.commit(Change::Reserve(bytes), now),
+                Some(Replay::Gather) => return self.snap.cancel(),
+                Some(Replay::Apply(all)) => {
+                    let (last, _) = all[all.len() - 1].clone();
+                    let is_after_absence = *is_after_absence;
+                    blocks = Some((Change::Replay { blocks: all, is_after_absence }, last));
+                }
+                None => {}
+            }
+        }
         if let Some((change, last)) = &blocks {
             self.follower.on_blocks(last.number, change.block_bytes(), context);
         }
@@ -120,13 +134,11 @@ impl Syncer {
         (!is_leaving).then_some(header)
     }
 
-    /// The write of the next blocks, from a validator or from peers, and the header of the last.
-    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
-        let Context { chain, peers, now, .. } = context;
-        // A restarted node has no unbroken window to keep up, and nobody has been offered its roots.
-        let is_unwanted = |header: &TrustedHeader| {
-            !self.readiness.is_ready() && !self.freshness.admits(header, context.unix_ms)
-        };
+    /// Whether the store need not hold the root of a header.
+    pub(super) fn may_skip(&self, context: Context<'_>) -> impl Fn(&TrustedHeader) -> bool + use<> {
+        let Context { chain, unix_ms, .. } = context;
+        let is_ready = self.readiness.is_ready();
+        let freshness = self.freshness;
         let newest = chain.headers().newest().map_or(0, |newest| newest.number);
         // Roots are given up only if the next one would not stay fresh through its own write and one more.
         let later = self.pace.each() * 2 + self.root_interval / 2;
@@ -138,9 +150,17 @@ impl Syncer {
             let single_blocks = self.pace.single_blocks(self.root_interval);
             first_held = first_held.max(newest.saturating_sub(single_blocks));
         }
-        let may_skip = |header: &TrustedHeader| header.number < first_held || is_unwanted(header);
+        // A restarted node has no unbroken window to keep up, and nobody has been offered its roots.
+        move |header| {
+            header.number < first_held || (!is_ready && !freshness.admits(header, unix_ms))
+        }
+    }
+
+    /// The write of the next blocks, from a validator or from peers, and the header of the last.
+    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
+        let Context { chain, peers, now, .. } = context;
         let tip = self.follower.tip();
-        let fetched = self.follower.next_blocks(chain, may_skip);
+        let fetched = self.follower.next_blocks(chain, self.merged_bytes, self.may_skip(context));
         let is_coming = || {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))

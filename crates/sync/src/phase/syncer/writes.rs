@@ -38,7 +38,9 @@ impl Syncer {
         let oldest = headers.oldest_number().min(self.fetcher.wanted().next().unwrap_or(u64::MAX));
         self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
-        let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
+        // No more are fetched for a replay until those that have come are saved.
+        let blocks_are_due = unsaved_since
+            .is_some_and(|since| self.held.replay_bytes > 0 || self.backlog.is_due(since, now));
         let is_due = self.are_proofs_due(now) || blocks_are_due || notes.is_some();
         if !self.backlog.begin_checkpoint(now, replies_wait, is_due) {
             return None;
@@ -59,6 +61,7 @@ impl Syncer {
 
     pub(crate) fn on_checkpointed(&mut self) {
         self.backlog.end_checkpoint();
+        self.waiting_blocks.on_saved();
     }
 
     /// Takes in the result of the oldest write.
@@ -200,7 +203,10 @@ impl Syncer {
             Change::Healed(..) => self.healed_since.take().unwrap_or(now),
             _ => now,
         };
-        if let Change::Blocks { blocks, .. } | Change::RollForward(blocks, _) = &change {
+        if let Change::Blocks { blocks, .. }
+        | Change::Replay { blocks, .. }
+        | Change::RollForward(blocks, _) = &change
+        {
             self.pace.on_write(self.backlog.next_write(), blocks.len(), now);
         }
         self.backlog.begin_write(bytes, pivot, since);

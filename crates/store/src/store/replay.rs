@@ -1,0 +1,195 @@
+//! The *replay*: many missed blocks, applied in one pass in the order of their keys.
+//!
+//! A store that is larger than the page cache reads a page from the device for each change. A replay reads each page
+//! once, and neighbours together, so it never takes much longer than reading the store (journal/coming-back.md).
+//!
+//! To work out the root first would take a second pass. So its writes are those of a heal: the base stays under them,
+//! and the root is compared after the last. Each says how far the replay has come, and the next opening goes on from there.
+
+use std::thread;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{BlockBody, TrustedHeader};
+use larkspur_trie::Path;
+
+use super::blocks::{DOES_NOT_FOLLOW, decode};
+use super::pieces::Goal;
+use super::{Applied, Store};
+use crate::error::require;
+use crate::files::Location;
+use crate::index::Walk;
+use crate::position::{Progress, Replayed};
+use crate::write::{Batch, Changes, Durability, Portions, StorageRoots};
+use crate::{DebtChange, Gaps, Result};
+
+/// A portion reads as much as the memory of a write, which is for its pages and for its lists, and at most this. Two
+/// portions must fit the page cache, and a sync waits behind the reads of one.
+const MAX_READ_BYTES: usize = 128 << 20;
+
+/// New deltas take about this many times the size of their blocks, and the deltas that they repeat up to that many.
+const NEW_DELTAS_COST: u64 = 4;
+const OLD_DELTAS_COST: u64 = 16;
+
+/// The changes that one write of a replay makes.
+struct Portion {
+    batch: Batch,
+    /// How far the replay has come before them.
+    from: Replayed,
+    /// The pages and deltas that they read, ascending.
+    records: Vec<Location>,
+}
+
+impl Store {
+    /// How much can be [reserved](Self::reserve_for_replay). There is none if the store finds its pages in the page
+    /// cache, and so gains nothing by a replay.
+    pub fn replay_room_bytes(&self) -> Option<usize> {
+        (self.log().cold_reads() > 0).then(|| self.maintenance.room_for_replay(&self.writer))
+    }
+
+    /// What is reserved now.
+    pub fn replay_bytes(&self) -> usize {
+        self.writer.shared().blocks.replay_bytes() as usize
+    }
+
+    /// Leaves `bytes` to blocks that wait for a replay, in place of any before: of the memory for held roots and
+    /// deltas, and in the block log. It may have to compact for that, and asks `go_on` before each step.
+    pub fn reserve_for_replay(&mut self, bytes: usize, go_on: impl Fn() -> bool) -> Result<()> {
+        if bytes == self.replay_bytes() {
+            return Ok(());
+        }
+        self.writer.shared().blocks.set_replay_bytes(bytes as u64);
+        self.drop_roots_without_room(0);
+        self.maintenance.allow_deltas(&self.writer, self.reader.latest().is_some());
+        if bytes > 0 {
+            self.maintenance.compact_before_heal(&mut self.writer, bytes as u64, &go_on)?;
+        }
+        Ok(())
+    }
+
+    /// Finds out at an opening whether pages are cached, and reserves room for blocks that an earlier one has gathered.
+    pub(super) fn prepare_for_replay(&mut self) {
+        if !self.has_base() || self.writer.is_set_back() {
+            return;
+        }
+        let shared = self.writer.shared();
+        let first_page = |nibble| {
+            let mut walk = Walk::accounts(*Path::ROOT.child(nibble).first_key());
+            walk.next_pages(&shared.index.read(), 1).pop()
+        };
+        for page in (0..16).filter_map(first_page) {
+            if !shared.log.seems_cached(page.stored.records()) {
+                break;
+            }
+        }
+        shared.blocks.resume_replay(self.writer.options().history_bytes as u64);
+    }
+
+    /// Applies peers' consecutive `blocks`, of which the first follows the [tip](Self::tip). The validators must have
+    /// signed a child of each. It asks `go_on` before each write, and returns `None` if that has ended it.
+    ///
+    /// If they do not give their root, they stay [written](Applied::Waiting), and only a heal makes the store complete.
+    pub fn replay(
+        &mut self,
+        blocks: &[(TrustedHeader, Bytes)],
+        go_on: impl Fn() -> bool,
+    ) -> Result<Option<Applied>> {
+        let parent = blocks.first().map(|(first, _)| first.parent);
+        require(parent.is_some() && parent == self.tip().map(|tip| tip.hash()), DOES_NOT_FOLLOW)?;
+        let is_from_base = self.head().is_some();
+        if is_from_base {
+            let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
+            let old_bytes = self.writer.space().delta_bytes().min(OLD_DELTAS_COST * bytes);
+            let written_bytes = NEW_DELTAS_COST * bytes + old_bytes;
+            self.maintenance.compact_before_heal(&mut self.writer, written_bytes, &go_on)?;
+        }
+        let (bodies, header) = decode(blocks);
+        let debts = self.write_portions(&bodies, header, go_on);
+        self.reader.set_replayed_share(None);
+        let Some(debts) = debts? else { return Ok(None) };
+
+        let mut meta = self.writer.meta().clone();
+        if !self.is_complete_at(header.root) {
+            let written_to = Some(header.clone());
+            let progress = Progress { written_to, ..Progress::toward(header.number) };
+            self.write_unchecked(Changes::default(), meta, progress, Durability::Now, false)?;
+            return Ok(Some(Applied::Waiting(self.written(debts, true))));
+        }
+        if is_from_base {
+            meta.checked.add(self.position().base(), header);
+        }
+        self.write_complete(Changes::default(), meta, header.clone())?;
+        Ok(Some(if is_from_base {
+            Applied::Checked
+        } else {
+            Applied::Unchecked(self.written(debts, true))
+        }))
+    }
+
+    /// Writes what is left of the `blocks` up to `header`, and returns the changes to debts. The device reads for each
+    /// portion while the one before it is planned.
+    fn write_portions(
+        &mut self,
+        blocks: &[BlockBody],
+        header: &TrustedHeader,
+        go_on: impl Fn() -> bool,
+    ) -> Result<Option<Vec<DebtChange>>> {
+        let mut portions = Portions::new(blocks, self.writer.options());
+        if let Some(from) =
+            self.position().progress().replayed.filter(|it| it.last == header.hash())
+        {
+            portions.skip_to(from.account, from.slot);
+        }
+        portions.set_most_items(self.read_bytes() / self.writer.options().page_bytes);
+        let shared = self.writer.shared().clone();
+        let mut portion = self.take_portion(&mut portions, header.hash());
+        shared.log.prefetch_densely(&portion.records);
+        let mut debts = Vec::new();
+        while go_on() {
+            self.reader.set_replayed_share(Some(portions.share_taken()));
+            let next =
+                (!portions.is_done()).then(|| self.take_portion(&mut portions, header.hash()));
+            let set = portion.batch.write_set(StorageRoots::Computed).with_layout(self.layout());
+            let goal = Goal::Replay(header.number, &portion.from);
+            let mut written = thread::scope(|scope| {
+                if let Some(next) = &next {
+                    // This waits while the device's queue is full. If no thread starts, each plan asks for its own pages.
+                    let builder = thread::Builder::new().name("store-prefetch".into());
+                    builder.spawn_scoped(scope, || shared.log.prefetch_densely(&next.records)).ok();
+                }
+                self.write_in_pieces(&set, false, goal)
+            })?;
+            debts.append(&mut written.debts);
+            match next {
+                Some(next) => portion = next,
+                None => return Ok(Some(debts)),
+            }
+        }
+        Ok(None)
+    }
+
+    /// What a portion should read.
+    fn read_bytes(&self) -> usize {
+        self.writer.options().write_bytes.saturating_mul(2).min(MAX_READ_BYTES)
+    }
+
+    /// The next portion of the blocks that end with the header `last`. What that reads decides the size of the one after it.
+    fn take_portion(&self, portions: &mut Portions<'_, BlockBody>, last: B256) -> Portion {
+        let (account, slot) = portions.next_keys();
+        let batch = portions.take(&Gaps::default(), None);
+        let index = self.writer.shared().index.read();
+        let edits = batch.write_set(StorageRoots::Computed).edits;
+        let pages =
+            edits.iter().filter_map(|it| index.page_above(it.tree, &Path::new(&it.span.first, 64)));
+        let mut records = Vec::from_iter(pages.flat_map(|page| page.records()));
+        records.sort_unstable();
+        records.dedup();
+
+        let bytes: u64 = records.iter().map(|record| record.bytes()).sum();
+        let fitting = edits.len() as u64 * self.read_bytes() as u64 / bytes.max(1);
+        // The slots of one contract may share their pages far more than what comes after them.
+        let most = (2 * edits.len()).min(self.writer.options().portion_items());
+        portions.set_most_items(most.min(fitting as usize));
+        drop(edits);
+        Portion { batch, from: Replayed { last, account, slot }, records }
+    }
+}

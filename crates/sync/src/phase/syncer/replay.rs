@@ -1,0 +1,118 @@
+//! When missed blocks are gathered for a [replay](larkspur_store::Store::replay), and not applied as they come.
+//!
+//! A replay reads much of the store however few blocks it has, so it should have all that are missed. Peers can only
+//! make it shorter: the node waits for more blocks no longer than those that have come would take at a fair rate.
+
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::TrustedHeader;
+
+use super::{Context, Syncer};
+use crate::phase::patience::{FAIR_RATE, SHORT_PATIENCE};
+
+/// What to do instead of applying the next few blocks.
+pub(super) enum Replay {
+    /// The store is to leave so many bytes to blocks that wait.
+    Reserve(usize),
+    /// More blocks are waited for.
+    Gather,
+    Apply(Vec<(TrustedHeader, Bytes)>),
+}
+
+/// For how long more blocks may be waited for.
+#[derive(Debug)]
+pub(super) struct Gathering {
+    credit: Duration,
+    max_credit: Duration,
+    /// When that was last asked, if they have been waited for since.
+    waited_at: Option<Duration>,
+}
+
+impl Gathering {
+    pub(super) fn new(max_credit: Duration) -> Self {
+        Self { credit: SHORT_PATIENCE, max_credit, waited_at: None }
+    }
+
+    /// Notes that a block of so many `bytes` has come.
+    pub(super) fn on_block(&mut self, bytes: u64) {
+        let earned = Duration::from_secs_f64(bytes as f64 / FAIR_RATE);
+        self.credit = (self.credit + earned).min(self.max_credit);
+    }
+
+    /// Ends the wait, if there is one.
+    fn stop(&mut self, now: Duration) {
+        if let Some(at) = self.waited_at.take() {
+            self.credit = self.credit.saturating_sub(now - at);
+        }
+    }
+
+    /// Begins to wait, and returns true, if there is credit left.
+    fn wait(&mut self, now: Duration) -> bool {
+        self.waited_at = (!self.credit.is_zero()).then_some(now);
+        self.waited_at.is_some()
+    }
+}
+
+impl Syncer {
+    /// What becomes of the `next` blocks from peers, which follow the tip, unless they are just applied.
+    pub(super) fn replay(
+        &mut self,
+        next: &[(TrustedHeader, Bytes)],
+        context: Context<'_>,
+    ) -> Option<Replay> {
+        let Context { chain, peers, now, .. } = context;
+        self.gathering.stop(now);
+        if self.held.position.head().is_none() {
+            return self.rest_of_replay(context).map(Replay::Apply);
+        }
+        let missed_bytes = self.missed_bytes(next, context);
+        let room_bytes = self.held.replay_room_bytes.unwrap_or(0);
+        let wanted_bytes = self.fetcher.reserve_for(missed_bytes).min(room_bytes);
+        let reserved_bytes = self.held.replay_bytes;
+        if wanted_bytes > 2 * reserved_bytes || (missed_bytes == 0 && reserved_bytes > 0) {
+            return Some(Replay::Reserve(wanted_bytes));
+        }
+        if missed_bytes == 0 {
+            return None;
+        }
+        let is_offered = |number| peers.all().any(|peer| peer.holdings().has_block(number));
+        if self.fetcher.next_to_gather().is_some_and(is_offered) && self.gathering.wait(now) {
+            return Some(Replay::Gather);
+        }
+        let mut blocks = self.follower.next_blocks(chain, usize::MAX, self.may_skip(context))?;
+        // The validators may yet replace the last, and a replay cannot take it back.
+        blocks.pop();
+        (blocks.len() > next.len()).then_some(Replay::Apply(blocks))
+    }
+
+    /// About the size of the blocks that are missed, by that of the `next`, or zero if they are not worth a replay.
+    fn missed_bytes(&self, next: &[(TrustedHeader, Bytes)], context: Context<'_>) -> usize {
+        let Context { chain, unix_ms, .. } = context;
+        let Some((head, newest)) = self.held.position.head().zip(chain.headers().newest()) else {
+            return 0;
+        };
+        // The blocks that damage has cost are applied one by one, so that each can be confirmed again.
+        let may_replay = self.held.replay_room_bytes.is_some()
+            && newest.is_signed()
+            && head.number >= chain.floor().max(chain.confirmed_number())
+            && self.held.waiting.is_empty()
+            && !self.freshness.admits(head, unix_ms);
+        let each_bytes = next.iter().map(|(_, block)| block.len()).sum::<usize>() / next.len();
+        let bytes = each_bytes.saturating_mul(newest.number.saturating_sub(head.number) as usize);
+        if may_replay && bytes > self.merged_bytes { bytes } else { 0 }
+    }
+
+    /// The blocks of a replay that an earlier opening has begun, if they are all here.
+    fn rest_of_replay(
+        &self,
+        Context { chain, .. }: Context<'_>,
+    ) -> Option<Vec<(TrustedHeader, Bytes)>> {
+        let replayed = self.held.position.progress().replayed?;
+        let tip = self.held.tip.as_ref().filter(|_| self.held.waiting.is_empty())?;
+        let mut blocks = self.follower.next_blocks(chain, usize::MAX, |_| true)?;
+        let last = blocks.iter().position(|(header, _)| header.hash() == replayed.last)?;
+        blocks.truncate(last + 1);
+        (blocks[0].0.parent == tip.hash()).then_some(blocks)
+    }
+}
