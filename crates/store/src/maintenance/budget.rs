@@ -210,7 +210,12 @@ impl Maintenance {
         // The snapshot, the reserve and the block log grow without asking.
         let growth_bytes = 2 * next_snapshot_bytes(writer)
             + writer.space().file_bytes(options)
-            + options.block_log_bytes();
+            + options.block_log_bytes()
+            + writer
+                .shared()
+                .blocks
+                .replay_bytes()
+                .saturating_sub(writer.shared().blocks.extra_bytes());
         let free_bytes = writer.shared().log.folder().free_bytes().unwrap_or(u64::MAX);
         let spare_bytes = (free_bytes.saturating_add(writer.undo_log().bytes()))
             .saturating_sub(self.with_needs(writer, 0).saturating_mul(3));

@@ -63,6 +63,7 @@ impl Store {
         if bytes > 0 {
             self.maintenance.compact_before_heal(&mut self.writer, bytes as u64, &go_on)?;
         }
+        self.publish_disk_use();
         Ok(())
     }
 

@@ -36,6 +36,7 @@ mod pinned;
 mod proposals;
 mod recovery;
 mod released;
+mod replays;
 mod returning_sectors;
 mod rollbacks;
 mod room;

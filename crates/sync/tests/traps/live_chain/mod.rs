@@ -5,6 +5,7 @@ mod conflicts;
 mod far_peers;
 mod late_blocks;
 mod majorities;
+mod replays;
 mod snap_peers;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -1,0 +1,136 @@
+//! A node whose store is not in the page cache gathers the blocks that it has missed, and applies them in one pass.
+
+use larkspur_simfs::SimFs;
+use larkspur_wire::{Request, Response};
+
+use super::{Live, SECOND, WINDOW, honest, is_synced, last};
+use crate::chain::{Chain, Contents, LONG_VALUE, State, hashed};
+use crate::joiner::{Exchange, Joiner};
+
+const MISSED: u32 = 14;
+
+/// Blocks of about 17 kB.
+fn touch_plain_accounts(state: &mut State) {
+    state.values_mut().filter(|it| it.code.is_none()).for_each(|it| it.nonce += 1);
+}
+
+/// A node on `disk` that starts after it has missed [`MISSED`] blocks, and its last number. It applies one block at a
+/// time, fetches three ahead, and has room to gather twelve more.
+fn returning(disk: SimFs) -> (Live, u64) {
+    let chain = Chain::with(|state| {
+        let slots = (0..55_000).map(|number| (hashed(number), LONG_VALUE)).collect();
+        let contract = Contents { slots, ..Contents::contract(0) };
+        state.extend([(hashed(9_000), contract.clone()), (hashed(9_001), contract)]);
+    });
+    let mut live = Live::new(chain, 60, touch_plain_accounts);
+    live.joiner.disk = disk;
+    live.joiner.config.max_request_bytes = usize::MAX;
+    live.joiner.options.page_bytes = 32 << 10;
+    live.joiner.crash();
+    live.connect(0, honest());
+    live.run(60, is_synced).unwrap();
+    live.wait(2);
+    live.disconnect_all();
+    live.wait(MISSED);
+    let block_bytes = live.chain.blocks.last().unwrap().len();
+    live.joiner.config.saved_blocks_bytes = 3 * block_bytes;
+    live.joiner.config.block_cache_bytes = 30 * block_bytes;
+    live.joiner.config.fresh_intervals = 3;
+    live.joiner.crash();
+    live.joiner.answered.clear();
+    let number = live.joiner.store().base().unwrap().number;
+    (live, number)
+}
+
+/// How many roots it holds of the first ten that it missed after `number`.
+fn stops_after(number: u64, joiner: &Joiner) -> usize {
+    let held = joiner.store().reader().held();
+    held.iter().filter(|it| (number + 1..=number + 10).contains(&it.number)).count()
+}
+
+fn assert_is_right(live: &Live) {
+    let (header, view) = live.joiner.store().reader().latest().unwrap();
+    live.chain.assert_is(header.number, &view);
+}
+
+#[test]
+fn only_a_cold_store_gathers_missed_blocks_and_it_then_gives_their_room_back() {
+    for (disk, stops) in [(SimFs::default(), 10), (SimFs::cold(), 0)] {
+        let (mut live, number) = returning(disk);
+        live.connect(0, honest());
+        live.run(5, is_synced).unwrap();
+        assert_eq!(stops_after(number, &live.joiner), stops);
+        assert!(!live.joiner.answered.iter().any(Exchange::is_nodes));
+        assert_is_right(&live);
+        live.wait(2);
+        assert_eq!(live.joiner.store().replay_bytes(), 0);
+    }
+}
+
+#[test]
+fn no_more_blocks_are_gathered_than_a_crash_may_cost_until_they_are_saved() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.connect(0, honest());
+    live.run(5, |joiner| joiner.store().replay_bytes() > 0).unwrap();
+    let saved = live.joiner.store().reader().waiting_blocks().unwrap().len();
+    live.joiner.disk_stalled = true;
+    live.wait(3);
+    assert!(live.blocks_delivered().iter().all(|it| *it <= number + saved as u64 + 3));
+}
+
+#[test]
+fn blocks_that_have_been_gathered_are_not_fetched_again_after_a_crash() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.connect(0, honest());
+    let has_eight = |joiner: &Joiner| joiner.store().reader().waiting_blocks().unwrap().len() >= 8;
+    live.run(5, has_eight).unwrap();
+    assert_eq!(live.joiner.store().base().unwrap().number, number);
+    live.disconnect_all();
+    live.joiner.crash();
+    live.joiner.answered.clear();
+    live.connect(0, honest());
+    live.run(5, is_synced).unwrap();
+    assert!(live.blocks_delivered().iter().all(|it| *it > number + 8));
+    assert_is_right(&live);
+}
+
+#[test]
+fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.joiner.options.write_bytes = 100_000;
+    live.joiner.crash();
+    live.connect(0, honest());
+    let disk = live.joiner.disk.clone();
+    let (_, copies) = disk.record(|| live.run(5, is_synced).unwrap());
+    let options = live.joiner.options.clone();
+    let is_halfway = |copy: &&SimFs| {
+        let store = copy.copy_unsynced().open_store(options.clone()).unwrap();
+        store.position().progress().replayed.is_some()
+    };
+    let halfway = copies.iter().find(is_halfway).unwrap().copy();
+    live.disconnect_all();
+    live.joiner.disk = halfway.clone();
+    live.joiner.restart(|_| halfway.open_store(options).unwrap());
+    live.run(1, |joiner| joiner.store().head().is_some()).unwrap();
+    assert!(live.joiner.store().head().unwrap().number > number + 10);
+    assert_is_right(&live);
+}
+
+#[test]
+fn peers_that_keep_back_one_of_the_missed_blocks_only_put_off_a_heal() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.connect(0, Box::new(|head| (last(WINDOW, head), None)));
+    (1..4).for_each(|peer| live.connect(peer, honest()));
+    let start = live.joiner.now;
+    while !is_synced(&live.joiner) {
+        assert!(live.joiner.now < start + SECOND * 15, "it has not healed");
+        live.turn();
+        live.on_the_way.retain(|(_, it)| match (&it.request, &it.response) {
+            (Request::GetBlocks { .. }, Response::Blocks(blocks)) => {
+                blocks.iter().all(|(signed, _)| signed.header.number != number + 9)
+            }
+            _ => true,
+        });
+    }
+    assert_is_right(&live);
+}
