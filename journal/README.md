@@ -161,6 +161,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Millions of small codes cost the joiner's writer, and still do](millions-of-small-codes.md)
 - [Held roots outlast a restart](undo-log.md)
 - [The check after a crash can run in the background](background-check.md)
+- [A start after a crash does not grow with the state](a-start-that-does-not-grow.md)
 - [With AVX2, Keccak works on slices of bits](keccak-in-slices.md)
 - [A joiner's time, stage by stage](a-joiner-stage-by-stage.md)
 - [Small pages cost a block more than they should, and the rest of a change's cost stays](small-pages-cost-a-block-more.md)
@@ -190,6 +191,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Ports behind a home router](port-mapping.md)
 - [From page to frame in one pass saves a server a sixth, and not a half](serving-in-one-pass.md)
 - [A follower's messages cost it wake-ups, and there are now fewer](the-cost-of-messages.md)
+- [Far connections use BBR, and near ones do not](bbr-on-far-paths.md)
+- [A range's values are compressed while both nodes have the time](compressing-values.md)
 
 ### On many machines
 
@@ -211,6 +214,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
 - [Calls run on revm, on threads of their own, and refuse a fork in doubt](calls.md)
+- [Small calls wait for the disk together](small-calls.md)
 - [A read's cost was its change of threads, and then its page](rpc-speed.md)
 - [A block's changes are found by comparing tries](changes-for-indexers.md)
 - [Other clients' messages, the admin calls, and a backup as a stream](fleet.md)
