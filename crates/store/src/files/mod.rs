@@ -48,6 +48,7 @@ pub(crate) use self::parity::{NewParity, parity_bytes};
 pub use self::parity::{Parity, mended_sectors};
 pub(crate) use self::pin::BaseMark;
 pub(crate) use self::prefetch::GAP_BYTES;
+pub(crate) use self::prefetch::Read;
 pub(crate) use self::record::{Location, LogPosition, RecordKind, record_bytes};
 pub use self::records::Part;
 pub(crate) use self::records::{Records, SharedRecord, SharedRecords};

@@ -21,6 +21,22 @@ const BYTES_PER_IO: u64 = 42_000;
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
 const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
 
+/// So many reads keep a device busy. With its whole queue full of them, each sync would take seconds.
+const READS_UNDER_WAY: usize = 16;
+
+/// One I/O, in the file of the log with this number.
+pub(crate) struct Read {
+    file: u32,
+    bytes: Range<u64>,
+}
+
+impl Read {
+    /// What it takes of the page cache.
+    pub(crate) fn cached_bytes(&self) -> u64 {
+        (self.bytes.end.div_ceil(BLOCK_BYTES) - self.bytes.start / BLOCK_BYTES) * BLOCK_BYTES
+    }
+}
+
 impl Log {
     /// Whether a sample of `records` is in memory.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
@@ -47,20 +63,40 @@ impl Log {
         self.prefetch_runs(records.filter(|record| !self.deltas().has(*record)), BLOCK_BYTES);
     }
 
-    /// The same for very many. It reads over gaps between them for as long as a cloud volume would run out of I/Os
-    /// before it ran out of bytes.
-    pub(crate) fn prefetch_densely(&self, records: &[Location]) {
+    /// The I/Os for very many `records`. They go over the gaps between those for as long as a cloud volume would run
+    /// out of I/Os before it ran out of bytes.
+    pub(crate) fn dense_reads(&self, records: &[Location]) -> Vec<Read> {
         let lacking = Vec::from_iter(records.iter().copied().filter(|it| !self.deltas().has(*it)));
-        let are_too_short = |gap_bytes| {
-            let runs = runs(lacking.iter().copied(), gap_bytes);
-            let bytes: u64 = runs.iter().map(|(_, run)| run.end - run.start).sum();
-            bytes < (runs.len() as u64 + bytes / ASKED_TOGETHER_BYTES) * BYTES_PER_IO
-        };
         let mut gap_bytes = BLOCK_BYTES;
-        while gap_bytes < DELTA_GAP_BYTES && are_too_short(gap_bytes) {
+        loop {
+            let mut reads = Vec::new();
+            for (file, run) in runs(lacking.iter().copied(), gap_bytes) {
+                let starts = run.clone().step_by(ASKED_TOGETHER_BYTES as usize);
+                let bytes = starts.map(|start| start..run.end.min(start + ASKED_TOGETHER_BYTES));
+                reads.extend(bytes.map(|bytes| Read { file, bytes }));
+            }
+            let bytes: u64 = reads.iter().map(Read::cached_bytes).sum();
+            if gap_bytes >= GAP_BYTES || bytes >= reads.len() as u64 * BYTES_PER_IO {
+                return reads;
+            }
             gap_bytes *= 2;
         }
-        self.prefetch_runs(lacking.into_iter(), gap_bytes);
+    }
+
+    /// Has the device do `reads`, a few at a time, and returns once it has begun the last.
+    pub(crate) fn prefetch_in_turn(&self, reads: &[Read]) {
+        for (at, read) in reads.iter().enumerate() {
+            if let Some(earlier) = at.checked_sub(READS_UNDER_WAY).map(|at| &reads[at])
+                && let Some(file) = self.file(earlier.file)
+                && !file.is_cached(earlier.bytes.end - 1)
+            {
+                // Whoever needs the record finds out whether it can be read.
+                file.read_at(&mut [0], earlier.bytes.end - 1).ok();
+            }
+            if let Some(file) = self.file(read.file) {
+                file.prefetch(read.bytes.clone());
+            }
+        }
     }
 
     fn prefetch_runs(&self, records: impl Iterator<Item = Location>, gap_bytes: u64) {

@@ -25,6 +25,20 @@ impl Maintenance {
         Ok(())
     }
 
+    /// Compacts until all `bytes` of a replay fit under the size limit and on the disk, or comes as near as it can.
+    pub(crate) fn compact_before_replay(
+        &mut self,
+        writer: &mut Writer,
+        bytes: u64,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<()> {
+        self.compact_while(writer, |this, writer| {
+            let fits = this.fits_under_limit(writer, bytes) && bytes <= this.room_bytes(writer);
+            let is_usual = bytes <= writer.options().usual_write_bytes();
+            (!is_usual && !fits && go_on()).then(|| this.urgent_mode(writer))
+        })
+    }
+
     /// Pins the base, whose log ends at `end`, if there is room for that. The heal over it can then be compacted.
     pub(crate) fn pin_base(&mut self, writer: &mut Writer, end: LogPosition) -> Result<()> {
         if writer.shared().log.pin_snapshot()? {

@@ -16,18 +16,18 @@ use super::blocks::{DOES_NOT_FOLLOW, decode};
 use super::pieces::Goal;
 use super::{Applied, Store};
 use crate::error::require;
-use crate::files::Location;
+use crate::files::Read;
 use crate::index::Walk;
 use crate::position::{Progress, Replayed};
 use crate::write::{Batch, Changes, Durability, Portions, StorageRoots};
 use crate::{DebtChange, Gaps, Result};
 
 /// A portion reads as much as the memory of a write, which is for its pages and for its lists, and at most this. Two
-/// portions must fit the page cache, and a sync waits behind the reads of one.
+/// portions must fit the page cache.
 const MAX_READ_BYTES: usize = 128 << 20;
 
 /// New deltas take about this many times the size of their blocks, and the deltas that they repeat up to that many.
-const NEW_DELTAS_COST: u64 = 4;
+const NEW_DELTAS_COST: u64 = 2;
 const OLD_DELTAS_COST: u64 = 16;
 
 /// The changes that one write of a replay makes.
@@ -35,8 +35,8 @@ struct Portion {
     batch: Batch,
     /// How far the replay has come before them.
     from: Replayed,
-    /// The pages and deltas that they read, ascending.
-    records: Vec<Location>,
+    /// The I/Os for their pages and deltas.
+    reads: Vec<Read>,
 }
 
 impl Store {
@@ -57,11 +57,12 @@ impl Store {
         if bytes == self.replay_bytes() {
             return Ok(());
         }
+        tracing::info!("TEMP reserve {bytes}");
         self.writer.shared().blocks.set_replay_bytes(bytes as u64);
         self.drop_roots_without_room(0);
         self.maintenance.allow_deltas(&self.writer, self.reader.latest().is_some());
         if bytes > 0 {
-            self.maintenance.compact_before_heal(&mut self.writer, bytes as u64, &go_on)?;
+            self.maintenance.compact_before_replay(&mut self.writer, bytes as u64, &go_on)?;
         }
         self.publish_disk_use();
         Ok(())
@@ -101,13 +102,19 @@ impl Store {
             let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
             let old_bytes = self.writer.space().delta_bytes().min(OLD_DELTAS_COST * bytes);
             let written_bytes = NEW_DELTAS_COST * bytes + old_bytes;
-            self.maintenance.compact_before_heal(&mut self.writer, written_bytes, &go_on)?;
+            tracing::info!(
+                "TEMP replay {} blocks {bytes} bytes, expects {written_bytes}, {:?}",
+                blocks.len(),
+                self.reader.disk_use()
+            );
+            self.maintenance.compact_before_replay(&mut self.writer, written_bytes, &go_on)?;
         }
         let (bodies, header) = decode(blocks);
         let debts = self.write_portions(&bodies, header, go_on);
         self.reader.set_replayed_share(None);
         let Some(debts) = debts? else { return Ok(None) };
 
+        tracing::info!("TEMP written");
         let mut meta = self.writer.meta().clone();
         if !self.is_complete_at(header.root) {
             let written_to = Some(header.clone());
@@ -119,6 +126,7 @@ impl Store {
             meta.checked.add(self.position().base(), header);
         }
         self.write_complete(Changes::default(), meta, header.clone())?;
+        tracing::info!("TEMP complete");
         Ok(Some(if is_from_base {
             Applied::Checked
         } else {
@@ -143,7 +151,7 @@ impl Store {
         portions.set_most_items(self.read_bytes() / self.writer.options().page_bytes);
         let shared = self.writer.shared().clone();
         let mut portion = self.take_portion(&mut portions, header.hash());
-        shared.log.prefetch_densely(&portion.records);
+        shared.log.prefetch_in_turn(&portion.reads);
         let mut debts = Vec::new();
         while go_on() {
             self.reader.set_replayed_share(Some(portions.share_taken()));
@@ -153,9 +161,9 @@ impl Store {
             let goal = Goal::Replay(header.number, &portion.from);
             let mut written = thread::scope(|scope| {
                 if let Some(next) = &next {
-                    // This waits while the device's queue is full. If no thread starts, each plan asks for its own pages.
+                    // If no thread starts, each plan asks for its own pages.
                     let builder = thread::Builder::new().name("store-prefetch".into());
-                    builder.spawn_scoped(scope, || shared.log.prefetch_densely(&next.records)).ok();
+                    builder.spawn_scoped(scope, || shared.log.prefetch_in_turn(&next.reads)).ok();
                 }
                 self.write_in_pieces(&set, false, goal)
             })?;
@@ -185,12 +193,25 @@ impl Store {
         records.sort_unstable();
         records.dedup();
 
-        let bytes: u64 = records.iter().map(|record| record.bytes()).sum();
+        let reads = self.log().dense_reads(&records);
+        let bytes: u64 = reads.iter().map(Read::cached_bytes).sum();
+        tracing::info!(
+            "TEMP portion edits {} records {} live {} reads {} bytes {bytes} io {:?}",
+            edits.len(),
+            records.len(),
+            records.iter().map(|it| it.bytes()).sum::<u64>(),
+            reads.len(),
+            std::fs::read_to_string("/proc/self/io").ok().map(|it| it
+                .lines()
+                .skip(4)
+                .take(2)
+                .collect::<String>())
+        );
         let fitting = edits.len() as u64 * self.read_bytes() as u64 / bytes.max(1);
         // The slots of one contract may share their pages far more than what comes after them.
         let most = (2 * edits.len()).min(self.writer.options().portion_items());
         portions.set_most_items(most.min(fitting as usize));
         drop(edits);
-        Portion { batch, from: Replayed { last, account, slot }, records }
+        Portion { batch, from: Replayed { last, account, slot }, reads }
     }
 }

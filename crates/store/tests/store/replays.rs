@@ -29,10 +29,12 @@ fn options() -> Options {
 }
 
 fn first_state(disk: &SimFs, options: Options) -> Store {
-    let mut store = disk.open_store(options).unwrap();
+    let mut store =
+        disk.open_store(Options { write_bytes: usize::MAX, ..options.clone() }).unwrap();
     let small = (0..ACCOUNTS).map(|number| change(key(number), (0..number % 4).map(key), &[9]));
     commit(&mut store, small.chain([change(GIANT, (0..GIANT_SLOTS).map(key), &[9; 20])]));
-    store
+    store.close().unwrap();
+    disk.open_store(options).unwrap()
 }
 
 /// Blocks after that state, which write, wipe and delete accounts and the giant's slots, and bring code.

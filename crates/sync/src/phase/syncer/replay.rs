@@ -11,6 +11,9 @@ use larkspur_chain::TrustedHeader;
 use super::{Context, Syncer};
 use crate::phase::patience::{FAIR_RATE, SHORT_PATIENCE};
 
+/// Fewer blocks than this have about a second of a cloud volume's reads. One write does as well for them.
+const LEAST_BYTES: usize = 128 << 10;
+
 /// What to do instead of applying the next few blocks.
 pub(super) enum Replay {
     /// The store is to leave so many bytes to blocks that wait.
@@ -83,7 +86,7 @@ impl Syncer {
         let mut blocks = self.follower.next_blocks(chain, usize::MAX, self.may_skip(context))?;
         // The validators may yet replace the last, and a replay cannot take it back.
         blocks.pop();
-        (blocks.len() > next.len()).then_some(Replay::Apply(blocks))
+        (blocks.len() > 1).then_some(Replay::Apply(blocks))
     }
 
     /// About the size of the blocks that are missed, by that of the `next`, or zero if they are not worth a replay.
@@ -100,7 +103,7 @@ impl Syncer {
             && !self.freshness.admits(head, unix_ms);
         let each_bytes = next.iter().map(|(_, block)| block.len()).sum::<usize>() / next.len();
         let bytes = each_bytes.saturating_mul(newest.number.saturating_sub(head.number) as usize);
-        if may_replay && bytes > self.merged_bytes { bytes } else { 0 }
+        if may_replay && bytes > LEAST_BYTES.min(self.merged_bytes) { bytes } else { 0 }
     }
 
     /// The blocks of a replay that an earlier opening has begun, if they are all here.

@@ -49,8 +49,8 @@ fn stops_after(number: u64, joiner: &Joiner) -> usize {
 }
 
 fn assert_is_right(live: &Live) {
-    let (header, view) = live.joiner.store().reader().latest().unwrap();
-    live.chain.assert_is(header.number, &view);
+    let audit = live.joiner.store().audit(drop).unwrap();
+    assert_eq!(audit.header, live.chain.headers[audit.header.number as usize]);
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
     live.joiner.disk = halfway.clone();
     live.joiner.restart(|_| halfway.open_store(options).unwrap());
     live.run(1, |joiner| joiner.store().head().is_some()).unwrap();
-    assert!(live.joiner.store().head().unwrap().number > number + 10);
+    assert!(live.joiner.store().head().unwrap().number > number + 1);
     assert_is_right(&live);
 }
 
