@@ -25,8 +25,6 @@ pub(crate) struct Held {
     /// See [`Store::replay_room_bytes`] and [`Store::replay_bytes`].
     pub replay_room_bytes: Option<usize>,
     pub replay_bytes: usize,
-    /// See [`Store::read_rate`]. With it the node chooses between blocks and a heal, and makes no replay.
-    pub read_rate: Option<f64>,
 }
 
 impl Held {
@@ -44,7 +42,6 @@ impl Held {
             checked: store.checked_blocks().clone(),
             waiting: store.waiting_hashes(),
             replay_room_bytes: store.replay_room_bytes(),
-            read_rate: std::env::var_os("COME_BACK_BY_COST").map(|_| store.read_rate()),
             replay_bytes: store.replay_bytes(),
         }
     }

@@ -46,18 +46,6 @@ impl Store {
         (self.log().cold_reads() > 0).then(|| self.maintenance.room_for_replay(&self.writer))
     }
 
-    /// The bytes a second at which the device has read the start of the log's first files, past the cache.
-    pub fn read_rate(&self) -> f64 {
-        static RATE: std::sync::OnceLock<f64> = std::sync::OnceLock::new();
-        *RATE.get_or_init(|| {
-            let began = std::time::Instant::now();
-            let mut buffer = vec![0; 2 << 20];
-            let files = self.log().files();
-            let read = files.values().filter(|file| file.read_uncached(&mut buffer, 0).is_ok());
-            (read.take(4).count() << 21) as f64 / began.elapsed().as_secs_f64()
-        })
-    }
-
     /// What is reserved now.
     pub fn replay_bytes(&self) -> usize {
         self.writer.shared().blocks.replay_bytes() as usize

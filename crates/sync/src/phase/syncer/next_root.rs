@@ -178,9 +178,6 @@ impl Syncer {
                 || (self.is_complete() && self.must_end_heal(context))
         };
         let mut blocks = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
-        if self.held.read_rate.is_some() && self.pace.each().is_zero() {
-            blocks.truncate(1);
-        }
         // Only a block that is applied by itself can be confirmed again.
         if self.is_complete() && blocks.first()?.0.number <= chain.confirmed_number() {
             blocks.truncate(1);

@@ -70,21 +70,6 @@ impl Syncer {
             return self.rest_of_replay(context).map(Replay::Apply);
         }
         let missed_bytes = self.missed_bytes(next, context);
-        if let Some(rate) = self.held.read_rate {
-            // Peers have no say in either cost: the number of blocks is signed, and both paces are our own disk's.
-            let head = self.held.position.head()?.clone();
-            let behind = chain.headers().newest()?.number.saturating_sub(head.number);
-            let by_blocks = self.pace.each().as_secs_f64() * behind as f64;
-            let by_healing = 1.5 * self.held.stored_bytes? as f64 / rate;
-            if missed_bytes == 0 || by_blocks <= by_healing {
-                return None;
-            }
-            tracing::info!(
-                "healing, in {by_healing:.0} s, where blocks would take {by_blocks:.0} s"
-            );
-            self.follower.on_bad_block(&head);
-            return Some(Replay::Gather);
-        }
         let room_bytes = self.held.replay_room_bytes.unwrap_or(0);
         let wanted_bytes = self.fetcher.reserve_for(missed_bytes).min(room_bytes);
         let reserved_bytes = self.held.replay_bytes;
