@@ -221,7 +221,7 @@ impl Forecast {
                 Some(pass) => Some(pass.seconds_left()),
                 None => Some(self.pace.seconds * HEAL_SHARE).filter(|seconds| *seconds > 0.0),
             },
-            // Blocks may come no faster than the chain makes them, after a replay too.
+            // The reason shows its progress, and more blocks are missed meanwhile.
             Phase::Follow if matches!(status.reason, Reason::Replaying { .. }) => None,
             // That takes as long as reading the whole store, and the reason shows its progress.
             Phase::Follow if matches!(status.reason, Reason::CheckingFiles { .. }) => None,

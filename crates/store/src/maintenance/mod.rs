@@ -94,6 +94,14 @@ impl Maintenance {
         self.recent_flat.observe(writer.meta(), self.collector.take_flat_bytes(writer.meta()));
     }
 
+    /// Has the next step keep up only with the writes from now on.
+    pub(crate) fn skip_step(&mut self, writer: &Writer) {
+        let written_bytes = writer.written_bytes() - self.written_bytes;
+        self.changed_bytes = self.changed_bytes.saturating_add(written_bytes);
+        self.written_bytes = writer.written_bytes();
+        self.folding.end_step(writer);
+    }
+
     pub(crate) fn set_writes_large_block(&mut self, is_so: bool) {
         self.writes_large_block = is_so;
     }

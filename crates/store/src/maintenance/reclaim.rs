@@ -34,8 +34,7 @@ impl Maintenance {
     ) -> Result<()> {
         self.compact_while(writer, |this, writer| {
             let fits = this.fits_under_limit(writer, bytes) && bytes <= this.room_bytes(writer);
-            let is_usual = bytes <= writer.options().usual_write_bytes();
-            (!is_usual && !fits && go_on()).then(|| this.urgent_mode(writer))
+            (!fits && go_on()).then(|| this.urgent_mode(writer))
         })
     }
 

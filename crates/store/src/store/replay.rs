@@ -57,7 +57,6 @@ impl Store {
         if bytes == self.replay_bytes() {
             return Ok(());
         }
-        tracing::info!("TEMP reserve {bytes}");
         self.writer.shared().blocks.set_replay_bytes(bytes as u64);
         self.drop_roots_without_room(0);
         self.maintenance.allow_deltas(&self.writer, self.reader.latest().is_some());
@@ -102,11 +101,6 @@ impl Store {
             let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
             let old_bytes = self.writer.space().delta_bytes().min(OLD_DELTAS_COST * bytes);
             let written_bytes = NEW_DELTAS_COST * bytes + old_bytes;
-            tracing::info!(
-                "TEMP replay {} blocks {bytes} bytes, expects {written_bytes}, {:?}",
-                blocks.len(),
-                self.reader.disk_use()
-            );
             self.maintenance.compact_before_replay(&mut self.writer, written_bytes, &go_on)?;
         }
         let (bodies, header) = decode(blocks);
@@ -114,7 +108,6 @@ impl Store {
         self.reader.set_replayed_share(None);
         let Some(debts) = debts? else { return Ok(None) };
 
-        tracing::info!("TEMP written");
         let mut meta = self.writer.meta().clone();
         if !self.is_complete_at(header.root) {
             let written_to = Some(header.clone());
@@ -125,8 +118,11 @@ impl Store {
         if is_from_base {
             meta.checked.add(self.position().base(), header);
         }
-        self.write_complete(Changes::default(), meta, header.clone())?;
-        tracing::info!("TEMP complete");
+        self.write_and_hold(Changes::default(), meta, header.clone())?;
+        // More blocks have been missed meanwhile. Compaction can wait for those, since each replay first makes its room.
+        self.maintenance.skip_step(&self.writer);
+        self.drop_roots_without_room(0);
+        self.publish_disk_use();
         Ok(Some(if is_from_base {
             Applied::Checked
         } else {
@@ -195,18 +191,6 @@ impl Store {
 
         let reads = self.log().dense_reads(&records);
         let bytes: u64 = reads.iter().map(Read::cached_bytes).sum();
-        tracing::info!(
-            "TEMP portion edits {} records {} live {} reads {} bytes {bytes} io {:?}",
-            edits.len(),
-            records.len(),
-            records.iter().map(|it| it.bytes()).sum::<u64>(),
-            reads.len(),
-            std::fs::read_to_string("/proc/self/io").ok().map(|it| it
-                .lines()
-                .skip(4)
-                .take(2)
-                .collect::<String>())
-        );
         let fitting = edits.len() as u64 * self.read_bytes() as u64 / bytes.max(1);
         // The slots of one contract may share their pages far more than what comes after them.
         let most = (2 * edits.len()).min(self.writer.options().portion_items());

@@ -178,18 +178,29 @@ impl Store {
     /// Makes a write after which the store is complete at `header`, and holds that.
     pub(super) fn write_complete(
         &mut self,
+        changes: Changes,
+        meta: Meta,
+        header: TrustedHeader,
+    ) -> Result<Written> {
+        let debts = self.write_and_hold(changes, meta, header)?;
+        self.maintain()?;
+        Ok(self.written(debts, true))
+    }
+
+    /// The same with no step of maintenance after it. Returns its changes to debts.
+    pub(super) fn write_and_hold(
+        &mut self,
         mut changes: Changes,
         mut meta: Meta,
         header: TrustedHeader,
-    ) -> Result<Written> {
+    ) -> Result<Vec<DebtChange>> {
         self.writer.drop_orphans(&mut meta, &mut changes)?;
         self.give_up_anchor_for(&header)?;
         let meta = meta.after(Step::Declare(header.clone()));
         let debts = self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);
         self.forget_unchecked()?;
-        self.maintain()?;
-        Ok(self.written(debts, true))
+        Ok(debts)
     }
 
     pub(super) fn written(&self, debts: Vec<DebtChange>, durable: bool) -> Written {

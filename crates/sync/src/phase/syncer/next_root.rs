@@ -16,6 +16,7 @@ impl Syncer {
     pub(crate) fn advance(&mut self, context: Context<'_>) {
         let Context { chain, now, .. } = context;
         self.fetcher.set_reserve(self.held.replay_bytes, self.waiting_blocks.saved_before());
+        self.gathering.stop(now);
         let head = match &self.mode {
             // New blocks are fetched and passed on while the writer is busy.
             Mode::Committing { was_complete: true } => {

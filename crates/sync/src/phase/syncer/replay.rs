@@ -18,7 +18,7 @@ const LEAST_BYTES: usize = 128 << 10;
 pub(super) enum Replay {
     /// The store is to leave so many bytes to blocks that wait.
     Reserve(usize),
-    /// More blocks are waited for.
+    /// It waits for more blocks, or for those that have come to be saved.
     Gather,
     Apply(Vec<(TrustedHeader, Bytes)>),
 }
@@ -43,8 +43,12 @@ impl Gathering {
         self.credit = (self.credit + earned).min(self.max_credit);
     }
 
+    pub(super) fn is_waiting(&self) -> bool {
+        self.waited_at.is_some()
+    }
+
     /// Ends the wait, if there is one.
-    fn stop(&mut self, now: Duration) {
+    pub(super) fn stop(&mut self, now: Duration) {
         if let Some(at) = self.waited_at.take() {
             self.credit = self.credit.saturating_sub(now - at);
         }
@@ -65,8 +69,7 @@ impl Syncer {
         context: Context<'_>,
     ) -> Option<Replay> {
         let Context { chain, peers, now, .. } = context;
-        self.gathering.stop(now);
-        if self.held.position.head().is_none() {
+        if !self.is_complete() {
             return self.rest_of_replay(context).map(Replay::Apply);
         }
         let missed_bytes = self.missed_bytes(next, context);
@@ -85,8 +88,16 @@ impl Syncer {
         }
         let mut blocks = self.follower.next_blocks(chain, usize::MAX, self.may_skip(context))?;
         // The validators may yet replace the last, and a replay cannot take it back.
-        blocks.pop();
-        (blocks.len() > 1).then_some(Replay::Apply(blocks))
+        let (last, _) = blocks.pop()?;
+        let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
+        if !self.is_worth_a_replay(bytes) {
+            return None;
+        }
+        // After a crash it can go on only with all of its blocks.
+        if last.number >= self.waiting_blocks.saved_before() && self.gathering.wait(now) {
+            return Some(Replay::Gather);
+        }
+        Some(Replay::Apply(blocks))
     }
 
     /// About the size of the blocks that are missed, by that of the `next`, or zero if they are not worth a replay.
@@ -103,7 +114,11 @@ impl Syncer {
             && !self.freshness.admits(head, unix_ms);
         let each_bytes = next.iter().map(|(_, block)| block.len()).sum::<usize>() / next.len();
         let bytes = each_bytes.saturating_mul(newest.number.saturating_sub(head.number) as usize);
-        if may_replay && bytes > LEAST_BYTES.min(self.merged_bytes) { bytes } else { 0 }
+        if may_replay && self.is_worth_a_replay(bytes) { bytes } else { 0 }
+    }
+
+    fn is_worth_a_replay(&self, block_bytes: usize) -> bool {
+        block_bytes > LEAST_BYTES.min(self.merged_bytes)
     }
 
     /// The blocks of a replay that an earlier opening has begun, if they are all here.

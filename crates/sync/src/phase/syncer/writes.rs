@@ -38,9 +38,9 @@ impl Syncer {
         let oldest = headers.oldest_number().min(self.fetcher.wanted().next().unwrap_or(u64::MAX));
         self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
-        // No more are fetched for a replay until those that have come are saved.
+        // A replay waits until its blocks are saved, and so does the fetching of more.
         let blocks_are_due = unsaved_since
-            .is_some_and(|since| self.held.replay_bytes > 0 || self.backlog.is_due(since, now));
+            .is_some_and(|since| self.gathering.is_waiting() || self.backlog.is_due(since, now));
         let is_due = self.are_proofs_due(now) || blocks_are_due || notes.is_some();
         if !self.backlog.begin_checkpoint(now, replies_wait, is_due) {
             return None;

@@ -1,7 +1,9 @@
 //! A node whose store is not in the page cache gathers the blocks that it has missed, and applies them in one pass.
 
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, Survives};
 use larkspur_wire::{Request, Response};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use super::{Live, SECOND, WINDOW, honest, is_synced, last};
 use crate::chain::{Chain, Contents, LONG_VALUE, State, hashed};
@@ -104,7 +106,8 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
     let (_, copies) = disk.record(|| live.run(5, is_synced).unwrap());
     let options = live.joiner.options.clone();
     let is_halfway = |copy: &&SimFs| {
-        let store = copy.copy_unsynced().open_store(options.clone()).unwrap();
+        copy.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
+        let store = copy.copy().open_store(options.clone()).unwrap();
         store.position().progress().replayed.is_some()
     };
     let halfway = copies.iter().find(is_halfway).unwrap().copy();
@@ -112,7 +115,7 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
     live.joiner.disk = halfway.clone();
     live.joiner.restart(|_| halfway.open_store(options).unwrap());
     live.run(1, |joiner| joiner.store().head().is_some()).unwrap();
-    assert!(live.joiner.store().head().unwrap().number > number + 1);
+    assert!(live.joiner.store().head().unwrap().number > number + 10);
     assert_is_right(&live);
 }
 
