@@ -114,6 +114,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Large blocks travel in chunks, and a node announces all that it has](blocks-in-chunks.md)
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)
+- [Coming back: missed blocks in one pass, and not a heal](coming-back.md)
 - [A node confirms only the blocks that it has checked](confirming-only-what-was-checked.md)
 - [After a reorganisation the store goes back to the common ancestor](going-back.md)
 

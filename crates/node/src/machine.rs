@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, thread};
 
-use procfs::process::{MountInfo, Process};
+use procfs::process::{MountInfo, Process, Task};
 use procfs::{Current, Meminfo};
 use rustix::process::{Resource, getrlimit};
 
@@ -49,16 +49,20 @@ pub(crate) fn join_cpu_wait() -> Duration {
     cpu_wait(&["store-", "checker"])
 }
 
+/// How many calls to read the store's threads have ended. It falls when one of them ends.
+pub(crate) fn store_reads() -> u64 {
+    threads(&["store-"]).filter_map(|thread| Some(thread.io().ok()?.syscr)).sum()
+}
+
 fn cpu_wait(name_prefixes: &[&str]) -> Duration {
+    let wait = |thread: Task| Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay));
+    threads(name_prefixes).filter_map(wait).sum()
+}
+
+fn threads(name_prefixes: &[&str]) -> impl Iterator<Item = Task> {
     let is_counted = |name: &str| name_prefixes.iter().any(|prefix| name.starts_with(prefix));
-    let Ok(threads) = Process::myself().and_then(|process| process.tasks()) else {
-        return Duration::ZERO;
-    };
-    threads
-        .flatten()
-        .filter(|thread| thread.stat().is_ok_and(|stat| is_counted(&stat.comm)))
-        .filter_map(|thread| Some(Duration::from_nanos(thread.schedstat().ok()?.run_delay)))
-        .sum()
+    let all = Process::myself().and_then(|process| process.tasks()).into_iter().flatten().flatten();
+    all.filter(move |thread| thread.stat().is_ok_and(|stat| is_counted(&stat.comm)))
 }
 
 /// Above `memory.high` a process is not killed, but nearly stopped.

@@ -40,6 +40,9 @@ pub struct Status {
     /// How many of those it has skipped to catch up after a join or an absence.
     #[serde(default)]
     pub roots_skipped_after_absence: u64,
+    /// How many of all it has given up for lack of memory or room.
+    #[serde(skip)]
+    pub roots_without_room: u64,
     /// Which root source is in use, by its place in the list from 1 on.
     pub root_source: Option<u64>,
     /// The number of the newest trusted header that it has heard of.

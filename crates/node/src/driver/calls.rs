@@ -86,6 +86,7 @@ impl Backend for Node {
             roots_skipped_after_absence: self
                 .reader()
                 .map_or(0, |it| it.roots_skipped_after_absence() as u64),
+            roots_without_room: self.reader().map_or(0, |it| it.roots_without_room() as u64),
             unbroken_from: held.last().map(|head| unbroken_from(head, &ancestors)),
             head,
             voting: report.voting,

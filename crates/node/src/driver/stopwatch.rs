@@ -25,6 +25,8 @@ struct Times {
     cpu_wait: Duration,
     /// The last reading of their whole wait.
     cpu_wait_reading: Option<Duration>,
+    /// The last count of their reads.
+    reads: Option<u64>,
 }
 
 impl Stopwatch {
@@ -55,6 +57,18 @@ impl Stopwatch {
         }
     }
 
+    /// Takes each read that has ended for a step. A job that reads from a slow disk is not stalled either.
+    /// `count_reads` is costly, and is called only while a job is slow.
+    pub(super) fn watch_reads(&self, count_reads: impl FnOnce() -> u64) {
+        let has_read = self.0.lock().as_mut().is_some_and(|times| {
+            let reads = (times.elapsed >= SLOW).then(count_reads);
+            std::mem::replace(&mut times.reads, reads).is_some_and(|last| Some(last) < reads)
+        });
+        if has_read {
+            self.on_step();
+        }
+    }
+
     /// The age of the job that is under way, or zero.
     pub(super) fn elapsed(&self) -> Duration {
         self.0.lock().unwrap_or_default().elapsed
@@ -82,6 +96,18 @@ mod tests {
             assert!(watch.elapsed() < 7 * second);
         });
         assert_eq!(watch.elapsed(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_job_is_stalled_only_since_its_last_read() {
+        let (watch, second) = (Stopwatch::default(), Duration::from_secs(1));
+        watch.time(|| {
+            for step in 1..=20 {
+                watch.advance(second, Duration::default);
+                watch.watch_reads(|| step.min(15));
+            }
+            assert_eq!(watch.stalled(), 5 * second);
+        });
     }
 
     #[test]

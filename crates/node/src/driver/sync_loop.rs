@@ -17,7 +17,7 @@ use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
-use crate::machine::store_cpu_wait;
+use crate::machine::{store_cpu_wait, store_reads};
 use crate::supervisor::Trust;
 use crate::vote_lock::VoteLock;
 
@@ -119,6 +119,7 @@ impl SyncLoop<'_> {
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
         self.shared.writing.advance(step, store_cpu_wait);
+        self.shared.writing.watch_reads(store_reads);
         self.shared.checkpointing.advance(step, store_cpu_wait);
         let report = self.engine.report();
         let waits_for_store =

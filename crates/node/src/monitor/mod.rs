@@ -202,12 +202,11 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     }
     warnings.extend(disk.damage_warning());
     warnings.extend(disk.warning(&status.progress));
-    if status.roots_given_up > status.roots_skipped_after_absence {
+    if status.roots_without_room > 0 {
         warnings.push(
             "Recent blocks are so large that this node holds fewer roots than --retained-roots, and \
              refuses reads and requests at the others. Raise --memory. That will not help if the \
-             store is near its size limit (store_limit_bytes in /status), or if the node has \
-             applied blocks together to catch up."
+             store is near its size limit (store_limit_bytes in /status)."
                 .to_owned(),
         );
     }

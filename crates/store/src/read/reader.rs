@@ -147,7 +147,13 @@ impl Reader {
         self.published.read().given_up.len()
     }
 
-    /// How many of those it has skipped to catch up after an absence, which is no sign of too little of anything.
+    /// How many of those it has given up for lack of memory or room, and not by applying blocks together.
+    pub fn roots_without_room(&self) -> usize {
+        let Published { given_up, merged, .. } = &*self.published.read();
+        given_up.keys().filter(|number| !merged.contains_key(number)).count()
+    }
+
+    /// How many of all it has skipped to catch up after an absence, which is no sign of too little of anything.
     pub fn roots_skipped_after_absence(&self) -> usize {
         self.published
             .read()

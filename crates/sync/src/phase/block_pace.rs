@@ -12,6 +12,9 @@ const CATCH_UP_ROOTS: u32 = 4;
 /// A download applies at least one part in this many of the blocks that it is behind, however long that takes.
 const ROLLED_DIVISOR: u64 = 8;
 
+/// One large block can cost a store a root or two.
+const OVERDUE_ROOTS: u32 = 2;
+
 /// The times of the last writes of blocks.
 #[derive(Debug, Default)]
 pub(super) struct BlockPace {
@@ -52,13 +55,15 @@ impl BlockPace {
         self.each[0].min(self.each[1])
     }
 
-    /// Whether two writes in a row have just taken longer than the chain took for their blocks. The second may be under way.
+    /// Whether two writes in a row have just taken longer than the chain took for their blocks. The second may be
+    /// under way. One is enough while it is [`OVERDUE_ROOTS`] late.
     pub(super) fn is_outrun(&self, root_interval: Duration, now: Duration) -> bool {
-        let so_far = self.current.as_ref().map(|write| (now - write.began_at) / write.blocks);
-        let [earlier, last] = self.each;
-        (so_far.is_some() || now < self.ended_at + root_interval)
-            && last > root_interval
-            && earlier.max(so_far.unwrap_or_default()) > root_interval
+        let [earlier, last] = self.each.map(|each| each > root_interval);
+        let Some(write) = &self.current else {
+            return earlier && last && now < self.ended_at + root_interval;
+        };
+        let late = (now - write.began_at).saturating_sub(root_interval * write.blocks);
+        (last && (earlier || !late.is_zero())) || late > root_interval * OVERDUE_ROOTS
     }
 
     /// How many blocks a follower can make up for in good time by applying each by itself.
@@ -108,6 +113,10 @@ mod tests {
         assert_eq!([4900, 5100].map(|now_ms| is_outrun(&pace, now_ms)), [false, true]);
         pace.on_written(|_| true, ms(5500));
         assert_eq!([5600, 6600].map(|now_ms| is_outrun(&pace, now_ms)), [true, false]);
+
+        let mut pace = after_writes_of(&[250, 250]);
+        pace.on_write(3, 1, ms(2000));
+        assert_eq!([4900, 5100].map(|now_ms| is_outrun(&pace, now_ms)), [false, true]);
     }
 
     #[test]

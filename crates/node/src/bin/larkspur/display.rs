@@ -114,14 +114,17 @@ impl Display {
         let advice =
             if report.uptime_seconds > GRACE_SECONDS { report.advice.clone() } else { None };
         // A warning's figures change all the time, so warnings are only counted.
-        let troubles = (advice, report.warnings.len());
-        if troubles != self.troubles || self.warned_at.elapsed() >= QUIET_INTERVAL {
-            for trouble in troubles.0.iter().chain(&report.warnings) {
-                warn!("{trouble}");
-            }
-            self.troubles = troubles;
+        let count = report.warnings.len();
+        let (last_advice, last_count) = &self.troubles;
+        let are_all_due = count != *last_count || self.warned_at.elapsed() >= QUIET_INTERVAL;
+        if let Some(text) = advice.as_ref().filter(|_| are_all_due || advice != *last_advice) {
+            warn!("{text}");
+        }
+        if are_all_due {
+            report.warnings.iter().for_each(|warning| warn!("{warning}"));
             self.warned_at = Instant::now();
         }
+        self.troubles = (advice, count);
     }
 
     fn log(&self, report: &Report) {

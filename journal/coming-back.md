@@ -1,0 +1,1 @@
+# Coming back: missed blocks in one pass, and not a heal
