@@ -19,14 +19,7 @@ impl Store {
     pub fn make_room_to_heal_to(&mut self, number: u64, go_on: impl Fn() -> bool) -> Result<bool> {
         let Some(head) = self.head() else { return Ok(true) };
         let blocks = number.saturating_sub(head.number);
-        let mut bytes = blocks.saturating_mul(self.writer.options().largest_block_bytes());
-        // That is all garbage as a rule, and from the device it takes longer than the heal. So a cold store rather
-        // passes its size limit, if the disk has room for half of the state.
-        let likely_bytes = bytes.min(self.stored_bytes() / 2);
-        if self.log().cold_reads() > 0 && self.maintenance.has_disk_for(&self.writer, likely_bytes)
-        {
-            bytes = 0;
-        }
+        let bytes = blocks.saturating_mul(self.writer.options().largest_block_bytes());
         if bytes > self.writer.options().usual_write_bytes() {
             self.drop_roots_without_room(bytes);
         }
