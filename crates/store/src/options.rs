@@ -23,7 +23,7 @@ pub struct Options {
     /// that root and nothing of the heal.
     pub read_only: bool,
     /// The size above which a page is split among the 16 children of its path. The index takes
-    /// about 60 bytes for each page, and a change reads the whole page that it is in.
+    /// about 60 bytes for each page, and a change that is not cached fetches its whole page.
     pub page_bytes: usize,
     /// The least size of a file of the log. Files grow with the store, to a 64th of it.
     pub file_bytes: u64,
@@ -125,10 +125,15 @@ impl Options {
     }
 
     /// The memory that a write of so many `edits` takes. Each has its lists, and a delta of up to 2.5 KiB as a rule.
-    /// The compaction after it moves up to three times the least size of a file, and takes three times what it moves.
+    /// The compaction after it moves up to three times the least size of a file, and takes three times what it writes at once.
     pub(crate) fn plan_bytes(&self, edits: usize) -> usize {
-        let compaction_bytes = (self.file_bytes as usize).saturating_mul(9);
+        let compaction_bytes = 3 * self.moved_together_bytes().min(3 * self.file_bytes) as usize;
         edits.saturating_mul(4 << 10).max(compaction_bytes).min(self.write_bytes.saturating_mul(2))
+    }
+
+    /// The most that one write of compaction moves.
+    pub(crate) fn moved_together_bytes(&self) -> u64 {
+        self.file_bytes.max(self.write_bytes as u64 / 4)
     }
 
     /// The size below which the pages of a branch become one again. It is half of the size at which they
@@ -136,6 +141,12 @@ impl Options {
     /// entries in the snapshot could take more than the bound on the disk allows.
     pub(crate) fn merge_limit(&self) -> u64 {
         self.page_bytes as u64 / 2
+    }
+
+    /// The size up to which a page is read at once: 6 KiB. A second call to the kernel costs as much as copying and
+    /// checking that.
+    pub(crate) fn whole_page_bytes(&self) -> u64 {
+        self.page_bytes as u64 * 3 / 16
     }
 
     /// The records and new leaves of the pages that are changed together: 384 KiB, so that they stay

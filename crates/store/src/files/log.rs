@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -46,6 +46,10 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
+    /// See [`Self::is_read_in_parts`].
+    pub(super) whole_bytes: u64,
+    /// The last file that has been found to be of an earlier format. So are all before it.
+    pub(super) last_released_file: AtomicU32,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -101,6 +105,8 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
+            whole_bytes: u64::MAX,
+            last_released_file: AtomicU32::new(0),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),

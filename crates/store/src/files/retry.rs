@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -24,9 +25,11 @@ const RETRIES: usize = 3;
 /// After this many attempts that each met a transient error, the device counts as failed.
 const ATTEMPTS: usize = 3;
 
-/// The reads that have failed since [`Folder::read_until_sure`] began an attempt.
-pub(super) type FailedReads = Mutex<Option<Vec<FailedRead>>>;
+/// The attempts of [`Folder::read_until_sure`] that are under way, each with its thread and the reads that have failed
+/// since it began. Those are the reads of all threads, since an attempt may share its work out.
+pub(super) type FailedReads = Mutex<Vec<(ThreadId, Vec<FailedRead>)>>;
 
+#[derive(Clone)]
 pub(super) struct FailedRead {
     file: Arc<dyn File>,
     offset: u64,
@@ -48,6 +51,11 @@ impl FailedRead {
     fn fails_again(&self) -> bool {
         read_either_way(&*self.file, &mut vec![0; self.len], self.offset).is_err()
     }
+}
+
+/// The index of the innermost of this thread's `attempts`.
+fn own_attempt(attempts: &[(ThreadId, Vec<FailedRead>)]) -> Option<usize> {
+    attempts.iter().rposition(|(id, _)| *id == thread::current().id())
 }
 
 /// Fills `buffer`, and fails with `EIO` only if the device cannot read these very sectors.
@@ -78,8 +86,8 @@ impl Folder {
     }
 
     pub(super) fn note_failed_reads(&self, reads: Vec<FailedRead>) {
-        if let Some(failed) = &mut *self.failed_reads.lock() {
-            failed.extend(reads);
+        for (_, failed) in &mut *self.failed_reads.lock() {
+            failed.extend_from_slice(&reads);
         }
     }
 
@@ -122,18 +130,21 @@ impl Folder {
     /// The offset and length of each read of up to a sector of `file` that has failed in the present attempt of
     /// [`Self::read_until_sure`].
     pub(crate) fn failed_sectors(&self, file: &Arc<dyn File>) -> Vec<(u64, usize)> {
-        let failed = self.failed_reads.lock();
-        let of_file = failed.iter().flatten().filter(|read| Arc::ptr_eq(&read.file, file));
+        let attempts = self.failed_reads.lock();
+        let Some(at) = own_attempt(&attempts) else { return Vec::new() };
+        let of_file = attempts[at].1.iter().filter(|read| Arc::ptr_eq(&read.file, file));
         of_file.filter(|read| read.len <= SECTOR_BYTES).map(|it| (it.offset, it.len)).collect()
     }
 
     /// Runs `look`, which must write nothing, again and again until it has met no transient read error.
-    /// A folder has one list of failed reads, so only the thread that opens or writes the store may call this.
     pub(crate) fn read_until_sure<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {
         for _ in 0..ATTEMPTS {
-            *self.failed_reads.lock() = Some(Vec::new());
+            self.failed_reads.lock().push((thread::current().id(), Vec::new()));
             let found = look();
-            let failed = self.failed_reads.lock().take().unwrap_or_default();
+            let mut attempts = self.failed_reads.lock();
+            let at = own_attempt(&attempts).expect("it was added above");
+            let (_, failed) = attempts.remove(at);
+            drop(attempts);
             if failed.is_empty() || self.are_bad_sectors(&failed)? {
                 return found;
             }

@@ -111,9 +111,14 @@ impl Collection {
 }
 
 impl Collector {
-    /// Marks about `bytes` of accounts if that is due, and sweeps what can be swept, with a commit of
-    /// about that size at most. Returns whether it may have more to do at once.
-    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
+    /// Marks about `marked_bytes` of accounts if that is due, and sweeps what can be swept, with a commit of
+    /// about `bytes` at most. Returns whether it may have more to do at once.
+    pub(super) fn step(
+        &mut self,
+        writer: &mut Writer,
+        marked_bytes: u64,
+        bytes: u64,
+    ) -> Result<bool> {
         self.mark_written(writer);
         let has_work = self.marking.is_some() || !self.waiting.is_empty() || self.is_due(writer);
         // Code that none of the accounts names may be named by one that is lost.
@@ -124,7 +129,7 @@ impl Collector {
             self.begin(writer);
         }
         if let Some(mut marking) = self.marking.take() {
-            marking.mark(writer, bytes)?;
+            marking.mark(writer, marked_bytes)?;
             if marking.walk.is_done() {
                 self.list_unnamed(marking, writer);
             } else {
@@ -151,7 +156,7 @@ impl Collector {
         if writer.expire() < writer.version() {
             return Ok(false);
         }
-        self.step(writer, bytes)
+        self.step(writer, bytes, bytes)
     }
 
     /// The collections that wait for earlier roots to go, oldest first.

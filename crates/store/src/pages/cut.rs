@@ -151,7 +151,7 @@ impl<'a> Cut<'a> {
             // A small subtree that does not fit stays loose, since the hashes of its children are not known.
             if fits && (at.start < split_end || path.depth() == 0 || is_split(parent())) {
                 let sections = sections_among(subtrees).map(|it| &it.subtree.path);
-                let keeps = keeps_hashes(path, bytes, sections);
+                let keeps = keeps_hashes(path, bytes, sections, options);
                 let subtrees = if keeps { subtrees } else { &subtrees[..1] };
                 cuts.push(Self { subtrees, links: &links[linked], bytes });
             }

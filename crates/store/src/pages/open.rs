@@ -5,20 +5,17 @@
 
 use std::ops::Range;
 
-use larkspur_trie::{Malformed, Span, Value, precedes};
+use larkspur_trie::{Malformed, Span, Subtree, Value, precedes};
 
 use super::holes::Holes;
-use super::record::{RawPage, read_delta_body};
+use super::record::{Heading, RawPage, read_delta_body};
 use super::scan::Run;
 use super::stored::IndexedPage;
 use super::table::{Delta, Row, Table, Tag, checksum};
-use crate::Result;
 use crate::files::{Log, RecordKind};
+use crate::{Result, released};
 
-/// A base of up to this size is read at once. A second call to the kernel costs as much as copying and checking it.
-const WHOLE_BYTES: u64 = 6 << 10;
-
-/// This much of a larger one is read first. It holds a table of sixteen sections, with the heading and some holes.
+/// This much of a base is read first, unless all is. It holds a table of sixteen sections, with the heading and some holes.
 const FRONT_BYTES: usize = 768;
 
 /// Room for reading one page after another, which so stays in the processor's cache.
@@ -26,7 +23,7 @@ const FRONT_BYTES: usize = 768;
 pub(crate) struct ReadBuffers {
     front: Vec<u8>,
     delta: Vec<u8>,
-    whole: RawPage,
+    record: Vec<u8>,
 }
 
 /// A page of which some sections have been read.
@@ -48,7 +45,7 @@ pub(crate) struct OpenPage {
 impl OpenPage {
     /// Reads a page that has not been [prefetched](RawPage::prefetch), with the sections that the ascending `spans` reach.
     pub(crate) fn read_alone(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
-        if page.stored.base().bytes() > WHOLE_BYTES {
+        if log.is_read_in_parts(page.stored.base()) {
             log.prefetch([page.stored.base()].into_iter());
         }
         Self::read(log, page, spans, &mut ReadBuffers::default())
@@ -61,24 +58,75 @@ impl OpenPage {
         spans: &[Span],
         buffers: &mut ReadBuffers,
     ) -> Result<Box<Self>> {
-        if indexed.stored.base().bytes() > WHOLE_BYTES
+        let base = indexed.stored.base();
+        let front_bytes = FRONT_BYTES.min(base.bytes() as usize);
+        if log.is_read_in_parts(base)
             && let Some((mut page, table_end)) =
-                Self::read_table(log, indexed, FRONT_BYTES, buffers)?
+                Self::read_table(log, indexed, front_bytes, buffers)?
         {
             if page.read_sections(log, table_end, spans).is_none() {
                 page.read_whole(log)?;
             }
             return Ok(page);
         }
-        let raw = &mut buffers.whole;
-        raw.read_another(log, indexed)?;
-        let (table, leaves) = raw.table_and_leaves()?;
-        let delta = raw.parsed_delta()?;
+        let ReadBuffers { record, delta, .. } = buffers;
+        if record.len() < base.bytes() as usize {
+            // The allocator keeps up to half a megabyte for each thread and size class, so few sizes are used.
+            *record = vec![0; (base.bytes() as usize).next_power_of_two()];
+        }
+        let at = log.read(base, RecordKind::Page, &mut record[..base.bytes() as usize])?;
+        let mut body = &record[at.clone()];
+        Holes::skip(&mut body)?;
+        let mut after_heading = body;
+        let heading = Heading::take(&mut after_heading)?;
+        let delta = match indexed.stored.delta() {
+            Some(at) => Delta::of(read_delta_body(log, at, delta)?)?,
+            None => Delta::empty(heading),
+        };
+        indexed.check(&heading, &delta)?;
+        if RecordKind::released(&record[..at.start]).is_some() {
+            return Ok(Self::of_released(indexed, (&heading, after_heading), &delta, spans)?);
+        }
+        let table = Table::of(body)?;
+        let leaves = body.get(table.bytes..).ok_or(Malformed)?;
         let mut page = Self::new(indexed, table.rows(leaves.len(), &delta)?, &delta);
-        // The next delta has to hash every section that an unhashed one changes.
-        let rows = if page.is_hashed { page.rows_around(spans) } else { 0..page.rows.len() };
-        page.keep_sections(rows, leaves)?;
+        page.keep_sections(page.rows_to_keep(spans), leaves)?;
         Ok(page)
+    }
+
+    /// The same from a base of an earlier format, of which only those sections get today's shape.
+    fn of_released(
+        indexed: &IndexedPage,
+        (&Heading { tree, path, node, .. }, rest): (&Heading, &[u8]),
+        delta: &Delta<'_>,
+        spans: &[Span],
+    ) -> Result<Box<Self>, Malformed> {
+        let sections = released::pages::sections(&Subtree { path, node }, rest)?;
+        let mut leaves = Vec::with_capacity(rest.len() / 8);
+        let mut ends = Vec::with_capacity(sections.len());
+        let mut end = 0;
+        for section in &sections {
+            end += section.repack_first(tree.kind(), &path, &mut leaves)?.len() + leaves.len();
+            ends.push(end);
+            leaves.clear();
+        }
+        let placed =
+            sections.iter().zip(&ends).map(|(it, end)| Ok((it.subtree, *end as u32, None)));
+        let mut page = Self::new(indexed, delta.rows_over(placed, ends.len())?, delta);
+        let rows = page.rows_to_keep(spans);
+        let at = page.leaves_of(rows.clone());
+        for (section, end) in sections.iter().zip(ends) {
+            if at.start < end && end <= at.end {
+                section.repack(tree.kind(), &path, &mut leaves)?;
+            }
+        }
+        page.set_sections(rows, leaves);
+        Ok(page)
+    }
+
+    /// The sections that `spans` reach. The next delta also has to hash every section that an unhashed one changes.
+    fn rows_to_keep(&self, spans: &[Span]) -> Range<usize> {
+        if self.is_hashed { self.rows_around(spans) } else { 0..self.rows.len() }
     }
 
     /// The page without any section, and where its table ends in the record, unless anything is amiss with that.
@@ -159,13 +207,17 @@ impl OpenPage {
 
     /// Copies the sections at these indexes from `all` the leaves of its base, which have been checked.
     fn keep_sections(&mut self, rows: Range<usize>, all: &[u8]) -> Result<()> {
-        let at = self.leaves_of(rows.clone());
-        self.skipped_bytes = at.start;
-        self.leaves = all.get(at).ok_or(Malformed)?.to_vec();
+        let leaves = all.get(self.leaves_of(rows.clone())).ok_or(Malformed)?;
+        self.set_sections(rows, leaves.to_vec());
+        Ok(())
+    }
+
+    fn set_sections(&mut self, rows: Range<usize>, leaves: Vec<u8>) {
+        self.skipped_bytes = self.leaves_of(rows.clone()).start;
+        self.leaves = leaves;
         for row in &mut self.rows[rows] {
             row.is_read = true;
         }
-        Ok(())
     }
 
     /// Where among the leaves of its base those of the sections at these indexes are.

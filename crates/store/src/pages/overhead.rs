@@ -14,22 +14,22 @@ use crate::Options;
 /// What any page takes: its heading, and its part of the snapshot and the reserve.
 const PAGE_BYTES: usize = 300;
 
-/// A page of up to this size is hashed whole, as inline storage of that size is. Its table would take a sixth of it or more.
-const UNDIVIDED_BYTES: usize = 4 << 10;
-
 /// Hashed keys give no page a longer path than this. Below it a path can have hundreds of tiny pages
 /// beside it, so less is allowed for all else.
 const HASHED_DEPTH: usize = 8;
 
 /// Whether the page at `path`, with leaves of `leaf_bytes`, has room for the hashes of `subtrees`.
-/// Hashed keys come to a third of the leaves at most, unless the page is small and quickly hashed whole.
+/// Hashed keys come to a third of the leaves at most. A page that is no larger than inline storage is hashed whole, as
+/// that is. Its table would take a sixth of it or more.
 pub(crate) fn keeps_hashes<'a>(
     path: &Path,
     leaf_bytes: usize,
     subtrees: impl Iterator<Item = &'a Path>,
+    options: &Options,
 ) -> bool {
     let eighths = if path.depth() > HASHED_DEPTH { 1 } else { 3 };
-    leaf_bytes > UNDIVIDED_BYTES && overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
+    leaf_bytes > options.inline_limit()
+        && overhead_bytes(path, subtrees) <= leaf_bytes * eighths / 8
 }
 
 fn overhead_bytes<'a>(path: &Path, subtrees: impl Iterator<Item = &'a Path>) -> usize {
@@ -50,7 +50,8 @@ pub(crate) fn kept_subtrees(
     let bytes = section.bytes();
     let mut most_bytes = options.coarse_subtree_bytes();
     // Above 512 KiB there could be too many branches between the usual sections, which each change hashes.
-    if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, subtrees.iter().map(|it| &it.path)) {
+    let paths = subtrees.iter().map(|it| &it.path);
+    if bytes <= 4 * most_bytes && keeps_hashes(&path, bytes, paths, options) {
         return subtrees;
     }
     while bytes > 2 * most_bytes {

@@ -170,53 +170,22 @@ impl<'a> Table<'a> {
             let count = take_number(&mut contents)? as usize;
             places = take(&mut contents, count * size_of::<Place>())?.as_chunks().0;
         }
-        let mut rows = Vec::<Row>::with_capacity(places.len() + 1);
-        let mut listed = delta.rows;
-        let mut next_listed = || match listed.is_empty() {
-            true => Ok(None),
-            false => take_row(&mut listed, &delta.heading).map(Some),
-        };
-        let mut newer = next_listed()?;
-        let mut start = 0;
-        while !contents.is_empty() {
-            let (path, node) = take_row(&mut contents, &self.heading)?;
-            let (end, checksum) = match places.split_off_first() {
-                Some(&[low, middle, high, a, b, c, d]) => {
-                    (u32::from_le_bytes([low, middle, high, 0]), Some([a, b, c, d]))
-                }
-                None => (leaf_bytes as u32, None),
-            };
-            require(start < end && node.is_some())?;
-            while let Some((listed, node)) = newer.filter(|(listed, _)| *listed <= path) {
-                rows.push(Row::without_base(listed, node, start));
-                newer = next_listed()?;
-            }
-            match rows.last_mut() {
-                Some(last) if last.state == State::Listed && last.path.leads_to(&path) => {
-                    last.checksum = checksum.filter(|_| last.leaves.is_empty());
-                    last.leaves.end = end;
-                    last.is_read = false;
-                }
-                _ => {
-                    let leaves = start..end;
-                    rows.push(Row {
-                        path,
-                        node,
-                        leaves,
-                        checksum,
-                        state: State::Stored,
-                        is_read: false,
-                    });
-                }
-            }
-            start = end;
-        }
-        while let Some((listed, node)) = newer {
-            rows.push(Row::without_base(listed, node, start));
-            newer = next_listed()?;
-        }
-        let are_apart = rows.is_sorted_by(|a, b| a.path.lies_before(&b.path));
-        require(are_apart && start as usize == leaf_bytes && places.is_empty())?;
+        let count = places.len();
+        let sections = std::iter::from_fn(|| {
+            (!contents.is_empty()).then(|| {
+                let (path, node) = take_row(&mut contents, &self.heading)?;
+                let subtree = Subtree { path, node: node.ok_or(Malformed)? };
+                Ok(match places.split_off_first() {
+                    Some(&[low, middle, high, a, b, c, d]) => {
+                        (subtree, u32::from_le_bytes([low, middle, high, 0]), Some([a, b, c, d]))
+                    }
+                    None => (subtree, leaf_bytes as u32, None),
+                })
+            })
+        });
+        let rows = delta.rows_over(sections, count)?;
+        let end = rows.last().map_or(0, |row| row.leaves.end);
+        require(end as usize == leaf_bytes && places.is_empty())?;
         Ok(rows)
     }
 }
@@ -293,6 +262,53 @@ impl<'a> Delta<'a> {
         let grown_bytes = (zigzag >> 1) as i32 ^ -(zigzag as i32 & 1);
         let rows = take_bytes(&mut body)?;
         Ok(Self { heading, base_tag, grown_bytes, rows, changes: body })
+    }
+
+    /// The rows of its page, whose base has about `count` of these `sections`, each with its end and its checksum.
+    #[inline]
+    pub(super) fn rows_over(
+        &self,
+        sections: impl Iterator<Item = Result<(Subtree, u32, Option<Checksum>), Malformed>>,
+        count: usize,
+    ) -> Result<Vec<Row>, Malformed> {
+        let mut rows = Vec::<Row>::with_capacity(count + 1);
+        let mut listed = self.rows;
+        let mut next_listed = || match listed.is_empty() {
+            true => Ok(None),
+            false => take_row(&mut listed, &self.heading).map(Some),
+        };
+        let mut newer = next_listed()?;
+        let mut start = 0;
+        for section in sections {
+            let (Subtree { path, node }, end, checksum) = section?;
+            require(start < end)?;
+            while let Some((listed, node)) = newer.filter(|(listed, _)| *listed <= path) {
+                rows.push(Row::without_base(listed, node, start));
+                newer = next_listed()?;
+            }
+            match rows.last_mut() {
+                Some(last) if last.state == State::Listed && last.path.leads_to(&path) => {
+                    last.checksum = checksum.filter(|_| last.leaves.is_empty());
+                    last.leaves.end = end;
+                    last.is_read = false;
+                }
+                _ => rows.push(Row {
+                    path,
+                    node: Some(node),
+                    leaves: start..end,
+                    checksum,
+                    state: State::Stored,
+                    is_read: false,
+                }),
+            }
+            start = end;
+        }
+        while let Some((listed, node)) = newer {
+            rows.push(Row::without_base(listed, node, start));
+            newer = next_listed()?;
+        }
+        require(rows.is_sorted_by(|a, b| a.path.lies_before(&b.path)))?;
+        Ok(rows)
     }
 
     /// Whether the rows of its page have the nodes that its changes give.

@@ -27,13 +27,24 @@ impl Section<'_> {
         page: &Path,
         out: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
+        let rest = self.repack_first(kind, page, out)?;
+        out.extend_from_slice(rest);
+        Ok(())
+    }
+
+    /// The same for its first leaf alone. Returns all that follows, which is packed as it is today.
+    pub(crate) fn repack_first(
+        &self,
+        kind: Kind,
+        page: &Path,
+        out: &mut Vec<u8>,
+    ) -> Result<&[u8], Malformed> {
         let mut rest = self.leaves;
         let mut unpacker = Unpacker::after(head(self.subtree.path.first_key()));
         let (key, value) = unpacker.unpack(kind, &mut rest)?;
         require(page.covers(&key))?;
         Packer::under(kind, page, &key).pack(&key, value, out);
-        out.extend_from_slice(rest);
-        Ok(())
+        Ok(rest)
     }
 }
 

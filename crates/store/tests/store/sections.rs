@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use alloy_primitives::{B256, U256};
 use larkspur_chain::Block;
 use larkspur_simfs::{Holds, Record, SectorHarm, SimFs, StoreFile};
-use larkspur_store::{Error, Store};
+use larkspur_store::{Error, Options, Store};
 use larkspur_trie::Tree;
+use rayon::prelude::*;
 
-use crate::crashes::is_log;
-use crate::layout::{change, commit, key, options};
+use crate::crashes::{CRASHES, ERRORS, crashed, is_log};
+use crate::layout::{change, commit, key, next_header, options};
 use crate::world::in_case;
 
 /// They fill most of one page.
@@ -94,4 +95,75 @@ fn parity_mends_a_sector_that_only_a_read_of_one_section_meets() {
             });
         }
     }
+}
+
+/// So many blocks of two slots each give the page several deltas, and then a new base.
+const BLOCKS: u64 = 20;
+
+/// Every block takes a file, so that there is some compaction.
+fn small_files() -> Options {
+    Options { retained_roots: 2, file_bytes: 4_000, ..options() }
+}
+
+/// Takes the store from wherever it is to the last of those blocks. `confirmed` gets the number of each.
+fn follow(disk: &SimFs, mut confirmed: impl FnMut(u64)) -> Result<(), Error> {
+    let mut store = disk.open_store(small_files())?;
+    for done in store.head().unwrap().number - 1..BLOCKS {
+        let prepared = store.prepare(&block([2 * done, 2 * done + 1]))?;
+        let header = next_header(&store, prepared.root());
+        store.commit(prepared, header)?;
+        confirmed(done + 1);
+    }
+    store.reclaim()
+}
+
+/// Checks that the store on `disk` is whole after `confirmed` blocks or one more, and can take the rest.
+fn assert_goes_on(disk: &SimFs, confirmed: u64) {
+    for allowed in [confirmed..=confirmed + 1, BLOCKS..=BLOCKS] {
+        let store = disk.open_store(small_files()).unwrap();
+        let done = store.head().unwrap().number - 1;
+        assert!(allowed.contains(&done), "it has {done} blocks");
+        for at in 0..2 * BLOCKS + 1 {
+            assert_eq!(slot(&store, at), Ok(if at < 2 * done { U256::from(9) } else { seven() }));
+        }
+        store.audit(drop).unwrap();
+        drop(store);
+        follow(disk, drop).unwrap();
+    }
+}
+
+fn cold_with_one_page() -> SimFs {
+    let disk = SimFs::cold();
+    let mut store = disk.open_store(small_files()).unwrap();
+    commit(&mut store, [change(key(0), (0..SLOTS).map(key), &[7; 32])]);
+    disk.copy()
+}
+
+#[test]
+fn a_crash_at_any_call_of_a_cold_store_that_reads_sections_loses_no_block() {
+    let disk = cold_with_one_page();
+    let mut confirmed_at = Vec::new();
+    let (followed, moments) = disk.record(|| follow(&disk, |_| confirmed_at.push(disk.changes())));
+    followed.unwrap();
+    moments.par_iter().enumerate().for_each(|(at, moment)| {
+        let confirmed = confirmed_at.partition_point(|changes| *changes <= at as u64) as u64;
+        for way in 0..CRASHES.len() {
+            in_case(format_args!("change {at}, crash {way}"), || {
+                assert_goes_on(&crashed(moment, way, at), confirmed);
+            });
+        }
+    });
+}
+
+#[test]
+fn the_failure_of_any_call_of_a_cold_store_that_reads_sections_loses_no_block() {
+    let sound = cold_with_one_page();
+    let counted = sound.copy();
+    follow(&counted, drop).unwrap();
+    (0..counted.calls()).into_par_iter().for_each(|call| {
+        let (disk, mut confirmed) = (sound.copy(), 0);
+        disk.fail_after(call, ERRORS[call as usize % ERRORS.len()]);
+        follow(&disk, |done| confirmed = done).ok();
+        in_case(format_args!("call {call}"), || assert_goes_on(&disk.copy(), confirmed));
+    });
 }

@@ -518,3 +518,25 @@ fn room_is_kept_for_blocks_as_large_as_the_recent_ones() {
         assert!(moments.iter().all(|moment| moment.used_bytes() <= limit_bytes), "block {round}");
     }
 }
+
+#[test]
+fn blocks_that_replace_much_code_keep_within_the_size_limit_without_a_pause_between_them() {
+    use crate::layout::{commit, commit_block, key, with_code};
+
+    let options =
+        Options { page_bytes: 8_000, file_bytes: 16_000, slack_bytes: 200_000, ..options() };
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options { retained_roots: 1, ..options.clone() }).unwrap();
+    // Reading these takes many usual steps.
+    for first in (1..12_000).step_by(500) {
+        commit(&mut store, (first..first + 500).map(|at| with_code(key(at), &[])));
+    }
+    while store.maintain().unwrap() {}
+    let limit_bytes = options.disk_limit_bytes(store.stored_bytes() + 60_000);
+    for byte in 0..30 {
+        let code = vec![byte; 60_000];
+        let accounts = vec![with_code(key(0), &code)];
+        commit_block(&mut store, larkspur_chain::Block { accounts, codes: vec![code.into()] });
+        assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
+    }
+}

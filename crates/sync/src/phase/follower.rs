@@ -120,7 +120,7 @@ impl Follower {
     }
 
     /// Gives up a tip from which no blocks make the store complete.
-    fn leave_tip(&mut self) {
+    pub(super) fn leave_tip(&mut self) {
         if let Some(tip) = self.tip.take() {
             self.left_tip = tip.number;
         }

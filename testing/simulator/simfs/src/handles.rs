@@ -343,6 +343,7 @@ impl SimFs {
     pub fn copy_unsynced(&self) -> Self {
         let from = &mut self.0.lock().disk;
         let mut disk = Disk::default();
+        disk.is_cold = from.is_cold;
         let mut copies = BTreeMap::new();
         for (path, mut node) in Vec::from_iter(from.names().map(|(it, node)| (it.clone(), node))) {
             if let Node::File(file) = &mut node {

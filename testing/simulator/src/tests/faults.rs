@@ -89,3 +89,9 @@ fn the_scrub_finds_rot_that_only_an_earlier_root_would_read() {
 fn a_first_peer_with_an_older_fresh_header_costs_a_restarted_download_no_blocks() {
     simulate(Setup::draw(5_480_018_866, &[]), false).unwrap();
 }
+
+/// Bad peers send each block at once, and the only peer with the lost pages is two roots behind.
+#[test]
+fn blocks_do_not_keep_a_damaged_store_ahead_of_the_peer_that_can_heal_it() {
+    simulate(Setup::draw(FIRST_DISTANT_SEED + 190, &[]), false).unwrap();
+}

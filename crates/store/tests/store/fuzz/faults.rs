@@ -102,6 +102,7 @@ impl Life {
         let (files, disk) = (self.files(), &self.disk);
         let Some(path) = files.choose(&mut self.rng) else { return };
         self.is_block_log_harmed |= SimFs::is_block_log(path);
+        self.is_mark_harmed |= path.ends_with("mark") || matches!(harm, Harm::LoseTailAndMark);
         let mut bytes = disk.read(path);
         let Some(last) = bytes.len().checked_sub(1) else { return };
         let at = self.rng.random_range(0..=last);

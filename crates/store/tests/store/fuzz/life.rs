@@ -13,6 +13,7 @@ use super::chain::Chain;
 use super::checks::{check_a_held_root, read_along};
 use super::features::{Features, PAGE_SIZES, pick};
 use super::steps::Session;
+use crate::crashes::is_log;
 use crate::snapshots;
 use crate::world::{self};
 
@@ -34,6 +35,8 @@ pub(super) struct Life {
     pub may_lack_parity: bool,
     /// Whether the block log has been harmed since the last opening.
     pub is_block_log_harmed: bool,
+    /// The same for the mark, since the last repair. A store that only reads leaves the mark as it is.
+    pub is_mark_harmed: bool,
     /// The newest root that a kill may cost: the base when it was last told to free all room, in this opening.
     pub last_without_undo: Option<u64>,
     /// Whether only heals have changed it since its base, so that blocks must make it whole.
@@ -57,6 +60,7 @@ pub(super) fn live(seed: u64, features: Features) {
         is_harmed: false,
         may_lack_parity: false,
         is_block_log_harmed: false,
+        is_mark_harmed: false,
         last_without_undo: None,
         is_replayable: false,
         backup: None,
@@ -111,7 +115,7 @@ impl Life {
         if is_repaired {
             drop(opened);
             self.meet_outage(|disk| disk.repair_store(options.clone()));
-            self.disk.repair_store(options.clone()).unwrap();
+            self.repair();
             opened = open(&self.disk);
         }
         let store = opened.unwrap();
@@ -156,6 +160,27 @@ impl Life {
             self.assert_log_is_enough(&store);
         }
         store
+    }
+
+    /// Repairs the store. If it rightly refuses to guess how far it had got, this does what it tells the operator.
+    fn repair(&mut self) {
+        while let Err(error) = self.disk.repair_store(self.features.options.clone()) {
+            let blocks = self.disk.block_log_files().pop().unwrap_or_else(|| panic!("{error}"));
+            let advice = format!("or delete {} to go on", blocks.file_name().unwrap().display());
+            assert!(matches!(&error, Error::Io(why) if why.contains(&advice)), "{error}");
+            // A file that a power cut has left without its header is no part of the log.
+            let has_header =
+                |path: &PathBuf| self.disk.read(path).iter().take(8).any(|it| *it != 0);
+            let last = self.files().into_iter().rfind(|it| is_log(it) && has_header(it)).unwrap();
+            let are_unreadable = [&last, &blocks].map(|path| !self.disk.is_readable(path));
+            assert!(
+                self.is_mark_harmed && are_unreadable == [true; 2],
+                "{are_unreadable:?}: {error}"
+            );
+            self.disk.replace(&blocks, None);
+            self.is_block_log_harmed = true;
+        }
+        self.is_mark_harmed = false;
     }
 
     /// The scrub leaves out a base that is not held. A node checks that after a rollback, as this does on a copy.

@@ -264,7 +264,13 @@ impl<'a> Session<'a> {
         })?;
         let Life { disk, features, rng, chain, .. } = self.life;
         let options = Options { read_only: true, ..features.options.clone() };
-        let backup = Store::open_on(Arc::new(disk.clone()), &dir, options)?;
+        let backup = match Store::open_on(Arc::new(disk.clone()), &dir, options) {
+            // Only a writer can tell a bad sector of so small a store from an outage.
+            Err(Error::Io(why)) if why.contains("again and again") && lacks_probe(disk, &dir) => {
+                Store::open_on(Arc::new(disk.copy()), &dir, features.options.clone())?
+            }
+            opened => opened?,
+        };
         backup.reader().scrub(|| true)?;
         if backup.head().is_some() {
             backup.audit(|_| {})?;
@@ -280,6 +286,17 @@ impl<'a> Session<'a> {
         self.life.backup = Some(dir);
         Ok(())
     }
+}
+
+/// Whether the store in `dir` has a bad sector, and no sound file of its log or its index is larger than a block. The
+/// file system may keep such files with its metadata, so reading them does not show that the device works.
+fn lacks_probe(disk: &SimFs, dir: &str) -> bool {
+    let mut files = disk.files();
+    files.retain(|path| path.starts_with(dir));
+    let (sound, bad): (Vec<_>, Vec<_>) = files.iter().partition(|path| disk.is_readable(path));
+    let is_probed =
+        |path: &Path| path.ends_with("index") || path.extension() == Some("log".as_ref());
+    !bad.is_empty() && sound.iter().all(|path| !is_probed(path) || disk.size(path) <= 4096)
 }
 
 /// The span from the first leaf that differs to the last.

@@ -27,6 +27,9 @@ impl Syncer {
             return self.rewind(ancestor, context);
         }
         self.follower.review_tip(head.as_ref(), context);
+        if self.blocks_outrun_repair(context) {
+            self.follower.leave_tip();
+        }
         let tip = self.follower.tip().map(|tip| tip.number);
         let complete = head.is_some();
         // A store that has left its tip may have to heal back to it, if a root source returns there.
@@ -66,6 +69,19 @@ impl Syncer {
                 None => self.sync(lowest, complete, context),
             },
         }
+    }
+
+    /// Whether blocks have not brought back what damage has cost, and have taken the tip past a peer with a fresh root.
+    /// No pivot lies before the tip, so that peer would never be asked while further blocks come.
+    fn blocks_outrun_repair(&self, Context { chain, peers, unix_ms, .. }: Context<'_>) -> bool {
+        let Some((tip, base)) = self.follower.tip().zip(self.base()) else { return false };
+        let is_passed = |number: u64| {
+            let header = chain.headers().get(number);
+            number < tip.number && header.is_some_and(|it| self.freshness.admits(it, unix_ms))
+        };
+        self.held.position.has_lost_records()
+            && tip.number > base.number
+            && peers.all().filter_map(|peer| peer.holdings().newest_root()).any(is_passed)
     }
 
     /// Whether a complete store that has no block to apply should heal now.
