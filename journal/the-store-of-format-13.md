@@ -1,6 +1,6 @@
 # The store of format 13: the design
 
-This was written before the code. [What was built from it](work-outside-the-product.md) is not in the product yet.
+This was written before the code. Its pages and its deltas in memory are in the product, and [the rest is not](work-outside-the-product.md).
 
 ## The problem
 

@@ -20,8 +20,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
-| [A heal beside full pages of short values passes the size limit](../room-for-a-heal.md) | `known_issue_such_a_heal_fits_beside_full_pages_of_short_values` |
-| [A heal of a quarter of one large tree passes the size limit by its parity](../parity.md#what-is-left) | `known_issue_a_heal_of_a_quarter_of_one_large_tree_fits_under_the_size_limit_with_its_parity` |
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
 | [A folder of 0.1.0 that loses its snapshot and both inventories can lose its root](../holes-named-by-live-records.md#what-is-left) | `known_issue_one_that_has_lost_its_snapshot_and_its_inventories_keeps_its_root` |
 | [A node that gets no blocks does not stay synced if a heal takes about as long as a root is fresh](sync/heal-through-a-thin-link.md) | `known_issue_two_nodes_that_heal_through_one_thin_link_become_synced` |
@@ -265,6 +263,8 @@ Crashes, bit rot and lost files in the store.
 - [An audit passed a page in which the start of a key was wrong](damage/audit-passes-a-moved-key.md)
 - [A store that had its root back after damage could lose it in a power cut](damage/base-back-but-not-durable.md)
 - [The check after a crash missed a base under a large heal](damage/base-not-checked-after-a-crash.md)
+- [Blocks kept a damaged store ahead of the only peer that could heal it](damage/blocks-outrun-the-healer.md)
+- [The store's fuzzer took two designed refusals for failures](damage/fuzzer-meets-two-refusals.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [Damage that only a command had met halted the chain](damage/command-meets-damage-first.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
@@ -332,6 +332,7 @@ The limits on disk and memory, and a full disk.
 - [The folder passes its limit after a submitted block that is larger than the slack](room/block-larger-than-the-slack.md)
 - [A block of many changes took memory on top of `--memory`](room/block-passes-memory.md)
 - [A small block of chosen keys had every page written again](room/block-rewrites-every-page.md)
+- [Blocks that replaced much code took the folder past its limit](room/unnamed-code-outruns-its-collection.md)
 - [The check after a crash listed every small code at once](room/check-lists-every-code.md)
 - [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md)
 - [Destroying a tree took memory for each of its pages](room/destroyed-tree-is-listed.md)
