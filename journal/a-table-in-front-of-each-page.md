@@ -38,9 +38,28 @@ Three runs of each version by turns, on 32 virtual cores that ran all rows at on
 An imported state takes 1.004 times its size in 0.3.0, with parity. Its pages alone take 0.993. A change copies 3.3 kB, and not 18.
 
 The table is of a build that still read all tables of a chunk before its sections. The code that was kept took 0.75 to 0.83 of 0.3.0's time in four short runs on a loaded machine, before compaction.
-**On a folder of 0.3.0 it took 1.14 and 1.22 times as long as 0.3.0.** A page pays for a wasted read and for its conversion at each change, until it is written again.
 
 The three patches were smaller than what replaced them: the product has about 300 lines more.
+
+## Pages of format 12
+
+At first a folder of 0.3.0 took 1.14 and 1.22 times as long as it had. Each change read the front of a page to find that it has no table, read it whole, and gave all its sections today's shape, with their checksums.
+Now the log remembers the last file in which it has met such a page, since all earlier files are as old. And only the sections that are wanted are repacked.
+
+A 16th of the state of `cloud.toml`, in pages of the old shape, took its first 60,000 changes in blocks of 2,000. Two runs of each by turns, on a loaded machine:
+
+| | µs a change | calls to read |
+|---|--:|--:|
+| the store before the table | 27.7, 26.6 | 1.91 |
+| with the table, at first | 32.2, 31.7 | 2.78 |
+| now | 26.4, 27.1 | 1.91 |
+
+The two changes were not timed apart. A scan of such a page still converts all of it.
+
+## Small pages in tests
+
+The size up to which a page has no table is an eighth of `page_bytes`, and the size up to which it is read whole is three sixteenths. So the tests with pages of 4 to 12 kB meet tables and parts too.
+A page needs over 32 leaves and 2.5 kB for a table, which the 600 bytes of the sweeps of crashes never have. So `sections.rs` has two sweeps of its own, of crashes and of failing calls, on a cold disk.
 
 ## What failed
 
@@ -73,3 +92,6 @@ Blocks of 20,000 uniform changes through maps, with compaction, by `perf` on a l
 Hashing, compaction and appending are already over a third of what 0.3.0 took beside it. So 0.45 cannot be had from the page code and the reading alone.
 The prototype's other gains came from a loop for flat pages and single keys with no lists at all, which would be a second path here. It also read deltas from its map, and had a simpler index and compaction.
 On four cores the one writer's appending, compaction and index set the pace, and none of those has changed.
+
+A later profile, by `pread` and on that 16th of a state, was as flat. The kernel had 23%, Keccak 13%, copying 7%, checksums 3%, and the allocator 4%. No function of the store had over 2.3%.
+Unpacking and packing whole pages had 2.5%, which is about all that compaction could save by copying unchanged sections as they lie. That was not built.

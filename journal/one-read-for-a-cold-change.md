@@ -7,7 +7,7 @@ then takes two I/Os, and a volume of 3,000 I/Os a second follows half as many ch
 written, and the pages that are read meanwhile push it out of the kernel's cache.
 
 The aims were 1.2 I/Os for a change, at most 1.5 times the bytes that 0.3.0 writes, no memory beyond `--memory`, and no wait at a start.
-**The first is met only with more than the least `--memory`.** Compaction was also meant to become cheaper in processor time, and has not.
+At first the least `--memory` missed the first aim; see [Memory](#memory). Compaction was also meant to become cheaper in processor time, and has not.
 
 ## How it was measured
 
@@ -79,6 +79,28 @@ and followed 1,000 uniform changes a second. The reads include the scrub's, and 
 
 That join took 40 s, which is 356 Mbit/s. The aim of 600 is not met. The volume did only 1,400 of its 3,000 reads a second, and three busy cores ran the server, the joiner and the lab.
 
+### Smaller writes of compaction
+
+One write of compaction now moves at most a quarter of what a block's write may take, and a step that is cut up in this way is not queued. At `--memory 256MiB` that sets 13 MiB aside and not 36,
+which leaves deltas about 80 MB. From about 600 MiB on nothing has changed.
+
+The lab had a real node at `--memory 256MiB`, with 340 MiB in all, on that volume. Its state had 13.5 million leaves in small pages, so that 900,000 changes gave it deltas of about the size of their room.
+It followed 1,000 uniform changes a second for 200 s, and then served a joiner. One run of each; the machine was loaded, so only the counts hold.
+
+| | reads for a change | written, kB | peak while following, MiB | with the joiner |
+|---|--:|--:|--:|--:|
+| 36 MiB set aside | 1.02 | 1.9 | 192 | 206 |
+| 13 MiB | 0.93 | 0.7 | 193 | 251, and 220 in a shorter run |
+
+Those peaks include the program's file, and an index of about 16 MiB, which comes on top of the setting. Serving a joiner adds up to 58 MiB, and deltas do not make way for that.
+So the margin is thin, and a cold node has not been measured under floods. `cold_memory.rs` holds the store itself to its share. The full state was not run again.
+
+### The default
+
+The default `--memory` still ends at 1 GiB. Raising it would also raise the shares that every node fills, such as those for recent blocks and pieces, and the allocator's spare memory.
+So deltas have `--delta-memory` on top. Its default is a quarter of what the machine has over 2 GiB, which is a 45th of a state that is eleven times that machine's memory.
+Half would let two cold nodes on one machine take all of it. An operator who has set `--memory` has named a limit, and gets none.
+
 A store holds nothing and folds nothing until it has found pages that are not cached. So a node whose state fits in the page cache writes exactly what it did.
 
 ## A start
@@ -95,7 +117,7 @@ Six million accounts lay in 4,096 pages of 72 kB, with blocks of 500. The contro
 | only in the log | 2.0 to 2.2 | 70 to 76 | 3.0 and 9.3 | up to a 33rd |
 | in memory | 1.1 | 70 to 72 | 4.0 and 6.8 | up to a 42nd |
 
-The rest is a projection. At 180 GB the deltas need 4 GB, and so `--memory 9GiB`. Warming reads at least 12 GB in 300,000 I/Os, which is 100 s of an idle volume.
+The rest is a projection. At 180 GB the deltas need 4 GB, which a machine of 16 GiB gives them by default. Warming reads at least 12 GB in 300,000 I/Os, which is 100 s of an idle volume.
 An aged store first folds once through all its pages, at the pace of its changes: about 50 million, or 14 hours at 1,000 a second.
 
 **With such pages the volume's bytes run out first.** A change to an account moves about 77 kB, so 125 MB/s end at 1,600 a second, where two I/Os ended at 1,500.
@@ -104,6 +126,5 @@ Deltas in memory then pay only on a volume with more bytes for each I/O, for pag
 ## What is left
 
 - Compaction takes as much processor time for each byte as it did, and a cold store that folds moves more bytes.
-- The default `--memory` ends at 1 GiB, which serves a state of about 15 GB. Beyond that the operator has to raise it, and the node does not say so.
+- A node whose deltas do not fit does not say so.
 - Files that a backup shares are not folded.
-- A step of compaction could take less memory, which would leave more for deltas in the smallest nodes.
