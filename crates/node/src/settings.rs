@@ -262,7 +262,7 @@ fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Er
 impl Default for Settings {
     fn default() -> Self {
         // A program that sets `memory_bytes` gets no more than that.
-        Self { delta_memory_bytes: 0, ..Self::parse_from(["larkspur"]) }
+        Self::parse_from(["larkspur", "--delta-memory=0"])
     }
 }
 
