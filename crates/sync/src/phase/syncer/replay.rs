@@ -86,13 +86,13 @@ impl Syncer {
         if self.fetcher.next_to_gather().is_some_and(is_offered) && self.gathering.wait(now) {
             return Some(Replay::Gather);
         }
-        // Blocks that are fresh now will be stale by its end. So it takes all, once enough roots may be skipped.
+        // Blocks that are fresh now will be stale by its end. So it takes all.
         let mut blocks = self.follower.next_blocks(chain, usize::MAX, |_| true)?;
         // The validators may yet replace the last, and a replay cannot take it back.
         let (last, _) = blocks.pop()?;
-        let may_skip = self.may_skip(context);
-        let skipped = blocks.iter().take_while(|(header, _)| may_skip(header));
-        if !self.is_worth_a_replay(skipped.map(|(_, block)| block.len()).sum()) {
+        let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
+        let may_skip = !self.readiness.is_ready() || self.may_skip(context)(&next[0].0);
+        if !may_skip || !self.is_worth_a_replay(bytes) {
             return None;
         }
         // After a crash it can go on only with all of its blocks.

@@ -142,7 +142,7 @@ impl Syncer {
     /// Notes that a block has arrived, before the chain takes it in.
     pub(crate) fn on_block(&mut self, header: &TrustedHeader, now: Duration) {
         self.fetcher.measure(header.block_bytes as usize);
-        self.gathering.on_block(header.block_bytes.into());
+        self.gathering.on_block(header.block_bytes);
         self.waiting_blocks.on_block(header.number, now);
     }
 }
