@@ -15,8 +15,27 @@ const BLOCK_BYTES: u64 = 4 << 10;
 /// The same where many records are read in order. A cloud volume reads this much in the time of one more I/O.
 pub(crate) const GAP_BYTES: u64 = 32 << 10;
 
+/// A cloud volume that does all the I/Os that it may moves all the bytes that it may, if each has this many.
+const BYTES_PER_IO: u64 = 42_000;
+
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
 const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
+
+/// So many reads keep a device busy. With its whole queue full of them, each sync would take seconds.
+const READS_UNDER_WAY: usize = 16;
+
+/// One I/O, in the file of the log with this number.
+pub(crate) struct Read {
+    file: u32,
+    bytes: Range<u64>,
+}
+
+impl Read {
+    /// What it takes of the page cache.
+    pub(crate) fn cached_bytes(&self) -> u64 {
+        (self.bytes.end.div_ceil(BLOCK_BYTES) - self.bytes.start / BLOCK_BYTES) * BLOCK_BYTES
+    }
+}
 
 impl Log {
     /// Whether a sample of `records` is in memory.
@@ -47,6 +66,42 @@ impl Log {
     /// The same for records that are all about to be read, and lie close together.
     pub(crate) fn prefetch_in_order(&self, records: impl Iterator<Item = Location>) {
         self.prefetch_runs(records, GAP_BYTES);
+    }
+
+    /// The I/Os for very many `records`. They go over the gaps between those for as long as a cloud volume would run
+    /// out of I/Os before it ran out of bytes.
+    pub(crate) fn dense_reads(&self, records: &[Location]) -> Vec<Read> {
+        let lacking = Vec::from_iter(records.iter().copied().filter(|it| !self.deltas().has(*it)));
+        let mut gap_bytes = BLOCK_BYTES;
+        loop {
+            let mut reads = Vec::new();
+            for (file, run) in runs(lacking.iter().copied(), gap_bytes) {
+                let starts = run.clone().step_by(ASKED_TOGETHER_BYTES as usize);
+                let bytes = starts.map(|start| start..run.end.min(start + ASKED_TOGETHER_BYTES));
+                reads.extend(bytes.map(|bytes| Read { file, bytes }));
+            }
+            let bytes: u64 = reads.iter().map(Read::cached_bytes).sum();
+            if gap_bytes >= GAP_BYTES || bytes >= reads.len() as u64 * BYTES_PER_IO {
+                return reads;
+            }
+            gap_bytes *= 2;
+        }
+    }
+
+    /// Has the device do `reads`, a few at a time, and returns once it has begun the last.
+    pub(crate) fn prefetch_in_turn(&self, reads: &[Read]) {
+        for (at, read) in reads.iter().enumerate() {
+            if let Some(earlier) = at.checked_sub(READS_UNDER_WAY).map(|at| &reads[at])
+                && let Some(file) = self.file(earlier.file)
+                && !file.is_cached(earlier.bytes.end - 1)
+            {
+                // Whoever needs the record finds out whether it can be read.
+                file.read_at(&mut [0], earlier.bytes.end - 1).ok();
+            }
+            if let Some(file) = self.file(read.file) {
+                file.prefetch(read.bytes.clone());
+            }
+        }
     }
 
     fn prefetch_runs(&self, records: impl Iterator<Item = Location>, gap_bytes: u64) {
