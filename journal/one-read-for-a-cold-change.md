@@ -81,7 +81,7 @@ That join took 40 s, which is 356 Mbit/s. The aim of 600 is not met. The volume 
 
 ### Smaller writes of compaction
 
-One write of compaction now moves at most a quarter of what a block's write may take, and a step that is cut up in this way is not queued. At `--memory 256MiB` that sets 13 MiB aside and not 36,
+One write of compaction now moves at most a quarter of what a block's write may take, and a step that is cut up in this way is neither queued nor shared out among threads. At `--memory 256MiB` that sets 13 MiB aside and not 36,
 which leaves deltas about 80 MB. From about 600 MiB on nothing has changed.
 
 The lab had a real node at `--memory 256MiB`, with 340 MiB in all, on that volume. Its state had 13.5 million leaves in small pages, so that 900,000 changes gave it deltas of about the size of their room.
@@ -93,7 +93,8 @@ It followed 1,000 uniform changes a second for 200 s, and then served a joiner. 
 | 13 MiB | 0.93 | 0.7 | 193 | 251, and 220 in a shorter run |
 
 Those peaks include the program's file, and an index of about 16 MiB, which comes on top of the setting. Serving a joiner adds up to 58 MiB, and deltas do not make way for that.
-So the margin is thin, and a cold node has not been measured under floods. `cold_memory.rs` holds the store itself to its share. The full state was not run again.
+So the margin is thin, and a cold node has not been measured under floods. `cold_memory.rs` holds the store itself to its share.
+That test came after these runs, and showed the cost of threads: under glibc's allocator the store took 9 MB with one, 19 with two and 29 with four. The full state was not run again.
 
 ### The default
 

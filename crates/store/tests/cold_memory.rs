@@ -126,13 +126,9 @@ fn commit(store: &mut Store, slots: impl Iterator<Item = u32>, value: u8) {
 fn deltas_a_block_and_the_compaction_after_it_together_keep_within_the_memory_for_deltas() {
     let dir = tempfile::tempdir().unwrap();
     let open = |delta_bytes| {
-        let options = Options {
-            retained_roots: 1,
-            file_bytes: 1 << 20,
-            write_bytes: 4 << 20,
-            delta_bytes,
-            ..Options::default()
-        };
+        // A write may take what it may in a node with the least memory allowed.
+        let write_bytes = (176 << 20) / 10;
+        let options = Options { retained_roots: 1, write_bytes, delta_bytes, ..Options::default() };
         Store::open_on(Arc::new(Cold(OsFileSystem)), dir.path(), options).unwrap()
     };
     let mut store = open(0);
@@ -142,15 +138,16 @@ fn deltas_a_block_and_the_compaction_after_it_together_keep_within_the_memory_fo
     }
     store.close().unwrap();
 
-    let delta_bytes = 5 << 20;
+    let delta_bytes = 16 << 20;
     let mut store = open(delta_bytes);
     // The index, and whatever a first block sets up, are not counted.
     commit(&mut store, 0..1, 2);
     std::fs::write("/proc/self/clear_refs", "5").unwrap();
     let before = peak_bytes();
     let mut most_deltas = 0;
-    for block in 0..200 {
-        let slots = (0..500).map(|at: u32| (block * 500 + at).wrapping_mul(0x9e37_79b9) % SLOTS);
+    for block in 0..50 {
+        let slots =
+            (0..2_000).map(|at: u32| (block * 2_000 + at).wrapping_mul(0x9e37_79b9) % SLOTS);
         commit(&mut store, slots, 3);
         most_deltas = most_deltas.max(store.reader().sizes().unwrap().deltas);
     }

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
+use super::choice::MAX_STEP_FILES;
 use crate::cores::{PARALLEL_PAGES, map_on_all_cores};
 use crate::files::{Location, RecordKind};
 use crate::index::{Cell, HeldPage, Index, IndexedPage, fold_pages};
@@ -84,7 +85,10 @@ impl Compaction {
             let pages = self.next_pages(writer, bytes - changes.records.len() as u64, gathers);
             let groups = groups(&pages, writer.options());
             let move_pages = |pages: &&[IndexedPage]| self.move_pages(writer, pages);
-            let parts = if pages.len() >= PARALLEL_PAGES {
+            // Each thread's heap would keep about as much as one write moves.
+            let has_memory = writer.options().moved_together_bytes() / MAX_STEP_FILES
+                >= writer.options().file_bytes;
+            let parts = if pages.len() >= PARALLEL_PAGES && has_memory {
                 map_on_all_cores(writer.options(), &groups, move_pages)
             } else {
                 groups.iter().map(move_pages).collect()
