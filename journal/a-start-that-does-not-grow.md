@@ -12,8 +12,9 @@ The host was overloaded tenfold, and its disk was shared. So the counts are firm
 |---|--:|--:|--:|
 | before | 0.9 GB | 162, which the second fault interrupted | 117 |
 | the short check alone | 0.9 GB | 8.0 | 8.8 |
-| with the bounds below | 0.9 GB | 7.7 | 6.4 |
-| the same, four runs | 2.7 GB | 9.0, **16.8**, 11.6, 5.2 | 6.7, 13.6, 6.6, 7.0 |
+| with the bounds on the tail and the block log | 0.9 GB | 7.7 | 6.4 |
+| with all the changes below, four runs | 2.7 GB | 9.0, **16.8**, 11.6, 5.2 | 6.7, 13.6, 6.6, 7.0 |
+| with the replay of missed blocks and the new page tables too, three runs | 2.7 GB | 5.5, 9.3, 5.7 | 7.1, 7.0, 7.3 |
 
 The slow run made as many reads as the others. It kept no logs, so its cause is not known.
 
@@ -62,7 +63,7 @@ On a heavy chain that would take much of the writer's time. So such a snapshot i
 
 It read the pages in the order of their keys, the accounts a second time, every record a third time past the cache, and then all files beside their parity.
 It now rehashes in the order of the disk and lists the debts in the same pass, and the comparison with parity stands in for the third read.
-With only the first of those two changes, a store of 3.7 GB took 78,000 reads and 11.2 GB in 512 MiB of memory. That is three passes. The second change leaves two, and was not timed.
+On an aged store of 3.9 GB, in 512 MiB of memory, the first change alone gave 78,000 reads and 11.2 GB. Both gave 59,000 reads and 7.7 GB, which is about a minute of a cloud volume. The old `verify` was not counted.
 
 At 180 GB the 64 MiB of deltas that wait in memory lie too far apart to be read together, so each delta still takes one I/O, once.
 
