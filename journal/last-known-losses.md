@@ -47,6 +47,9 @@ That this was the test's failure is an inference: calls run at low priority, and
 
 The mark alone would not do for the last. A mark below the floor is also what ordinary damage leaves.
 
+Those three were found on the simulated disk. The real programs then gave no lower `finalized` in 128 cases. Each lost, cut or zeroed one file or sector of `vows` or the block log, or lost the whole block log,
+in a folder of 0.3.0, a backup, a restored stream, or a folder that was killed or backed up while clients asked. They ran no real power cut.
+
 ## A twin's parity
 
 A file of one sector has nothing but that sector to tell its parity from that of a twin, a store that went on from the same backup with another block. So a bad sector came back as the twin's, and the store stood complete at the twin's block.
@@ -62,3 +65,23 @@ A twin's file of another length was noticed, and still cost the root. The repair
 ## A halted node
 
 `block` asked only whether the node had caught up, and a lone node always has. A halted node no longer counts as caught up, and `block` reads the saved proof of a stopped one. The first block of a restart is still made there.
+
+## Tests and judges that changed
+
+Only their author has read these.
+
+| test or judge | change |
+|---|---|
+| The simulator's operator and its judge | The operator names one block at each halt. A block that was given up is excused only if the model has replaced it. |
+| The simulation of heads | Runs with tags have no genesis. Without tags, a foreign backend may now come before the node has a state. |
+| One story of votes and one of halts in `cli` | Each is also played with plain URLs, which lead into discovery. The stories of `testing/outside` still are not. |
+| Three tests in `cli` whose sources had no block 0 | Their sources have one now. |
+| `reads_go_on_over_skipped_blocks_…`, and the benchmark against go-ethereum | They give `--trust-root-source`, since they need a head that nothing links. |
+| `a_flag_that_was_left_in_a_unit_…` | An older floor no longer comes back while `vows` is there. The earlier case loses that file too, and a new case keeps it. |
+| `a_pipeline_of_proposals_…` | A stopped node's proposal gives `Stopped`, where it gave `NoState`. |
+| Four older reproducers whose sources have no block 0 | They stage their faults only with `--trust-root-source`, and then show no bug. |
+
+## Not deleted
+
+`Skip` is what links a root source's held roots after a restart. Without it the follower would have to fetch a window of headers before the first read of each start.
+The engine and the store still ask in 30 places what kind of header they have. `is_signed` also tells a genesis from a block, and which blocks may be saved and served, so no single deletion is safe.

@@ -79,7 +79,7 @@ func (c larkspurClient) join(dir string, on cpus, enodes []string) (joiner, erro
 		return nil, err
 	}
 	j.endpoint = httptest.NewServer(calls)
-	flags := slices.Concat(alwaysFresh, []string{"--root-source", j.endpoint.URL})
+	flags := slices.Concat(alwaysFresh, []string{"--root-source", j.endpoint.URL, "--trust-root-source"})
 	j.node, err = larkspur.Start(larkspur.Config{Network: file, DataDir: dir, Peers: enodes, Flags: flags, Prefix: on.taskset()})
 	return j, err
 }
