@@ -72,7 +72,7 @@ Only their author has read these.
 
 | test or judge | change |
 |---|---|
-| The simulator's operator and its judge | The operator names one block at each halt. A block that was given up is excused only if the model has replaced it. |
+| The simulator's operator | It names one block at each halt, so the base is excused only after a second halt. Excusing only replaced blocks was tried too, and seed 311 of the sweep with features failed. A node on the true chain also halts, and this operator has no way out but to name its block. That needs an operator who restarts the network. |
 | The simulation of heads | Runs with tags have no genesis. Without tags, a foreign backend may now come before the node has a state. |
 | One story of votes and one of halts in `cli` | Each is also played with plain URLs, which lead into discovery. The stories of `testing/outside` still are not. |
 | Three tests in `cli` whose sources had no block 0 | Their sources have one now. |

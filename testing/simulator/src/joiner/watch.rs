@@ -100,7 +100,7 @@ impl Watch {
     }
 
     /// Promise 3: it never goes back behind a root that it has held, running or after a stop. Only a root source
-    /// or its operator may take it back, and only from a header that another has replaced.
+    /// may take it back, from a header that another has replaced, and its operator.
     fn is_not_back(
         &self,
         base: Option<&TrustedHeader>,
@@ -108,8 +108,8 @@ impl Watch {
         env: &Env<'_>,
     ) -> Verdict {
         let is_left = |own: &TrustedHeader| {
-            env.chain.is_replaced(own)
-                && (env.setup.root_source || it.given_up.contains(&own.hash()))
+            it.given_up.contains(&own.hash())
+                || (env.setup.root_source && env.chain.is_replaced(own))
         };
         let Some(confirmed) = self.confirmed.as_ref().filter(|own| !is_left(own)) else {
             return Ok(());
