@@ -148,11 +148,8 @@ impl NetworkHandle {
         }
         let is_large =
             request.may_have_large_answer(encoding) && answer.bytes() > self.hub.max_answer_bytes();
-        if encoding == Encoding::Packed
-            && handle.compression.is_wanted_by_peer()
-            && self.has_spare_cpu()
-        {
-            answer = answer.compressed();
+        if encoding == Encoding::Packed && self.has_spare_cpu() {
+            answer = handle.compression.apply(answer);
         }
         let answer = answer.into_outgoing(id, encoding);
         if is_large {

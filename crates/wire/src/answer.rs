@@ -135,6 +135,11 @@ impl Answer {
         answer
     }
 
+    /// Whether it is a range whose values are compressed.
+    pub fn is_compressed(&self) -> bool {
+        matches!(self, Self::Packed(range) if range.leaves.has_compressed_values())
+    }
+
     /// What its receiver will decode. For a packed range that is as much work as packing it was.
     pub fn response(&self) -> Cow<'_, Response> {
         match self {

@@ -10,6 +10,9 @@ use crate::compression::{compress, decompress};
 use crate::reader::Reader;
 use crate::{MAX_ITEMS, Malformed};
 
+/// At this level compressing a byte costs a server about what it does to serve a byte of a range.
+const LEVEL: i32 = 1;
+
 /// Appends the size of the codes' RLP, and that RLP compressed. No codes are an empty string.
 pub(crate) fn put(codes: &[Bytes], out: &mut Vec<u8>) {
     let mut plain = Vec::with_capacity(codes.iter().map(Encodable::length).sum());
@@ -17,7 +20,7 @@ pub(crate) fn put(codes: &[Bytes], out: &mut Vec<u8>) {
     plain.len().encode(out);
     let mut compressed = Vec::new();
     if !plain.is_empty() {
-        compressed = compress(&plain);
+        compressed = compress(&plain, LEVEL);
     }
     compressed.as_slice().encode(out);
 }

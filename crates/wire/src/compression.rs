@@ -5,34 +5,8 @@
 
 use crate::Malformed;
 
-/// At this level compressing a byte of code costs a server about what it does to serve a byte of a range.
-const LEVEL: i32 = 1;
-
-/// Fewer bytes have too few repeats to pay for a frame's header and for a compressor's tables.
-const MIN_BYTES: usize = 256;
-
-/// This much is compressed on trial: about 400 slots' values, which is enough for their repeats to show.
-const SAMPLE_BYTES: usize = 4 << 10;
-
-/// Compressing is worth the work if it saves one byte in this many.
-const WORTHWHILE_DIVISOR: usize = 16;
-
-pub(crate) fn compress(plain: &[u8]) -> Vec<u8> {
-    zstd::bulk::compress(plain, LEVEL).expect("any bytes can be compressed")
-}
-
-/// `plain` compressed, unless that saves too little. Long noise costs only the trial of a sample.
-pub(crate) fn compress_if_worthwhile(plain: &[u8]) -> Option<Vec<u8>> {
-    let shrink = |plain: &[u8]| {
-        Some(compress(plain)).filter(|it| it.len() < plain.len() - plain.len() / WORTHWHILE_DIVISOR)
-    };
-    if plain.len() < MIN_BYTES {
-        return None;
-    }
-    if plain.len() > 2 * SAMPLE_BYTES {
-        shrink(&plain[plain.len() / 2..][..SAMPLE_BYTES])?;
-    }
-    shrink(plain)
+pub(crate) fn compress(plain: &[u8], level: i32) -> Vec<u8> {
+    zstd::bulk::compress(plain, level).expect("any bytes can be compressed")
 }
 
 /// Unpacks `compressed`, which must come to exactly `size` bytes.

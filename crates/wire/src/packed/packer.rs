@@ -286,6 +286,10 @@ impl PackedLeaves {
         self.values.compress();
     }
 
+    pub(crate) fn has_compressed_values(&self) -> bool {
+        matches!(self.values, Values::Compressed(_))
+    }
+
     /// The length of its three strings, encoded.
     pub(crate) fn length(&self) -> usize {
         let others = self.bits.as_slice().length() + self.values.length();

@@ -6,8 +6,17 @@
 use alloy_rlp::{EMPTY_LIST_CODE, Encodable};
 
 use crate::Malformed;
-use crate::compression::{compress_if_worthwhile, decompress};
+use crate::compression::{compress, decompress};
 use crate::reader::Reader;
+
+/// Level 1 misses repeats that are far apart, and level 3 takes a third longer for 0.1% of a reply.
+const LEVEL: i32 = 2;
+
+/// Fewer bytes have too few repeats to pay for a frame's header and for a compressor's tables.
+const MIN_BYTES: usize = 256;
+
+/// Decompressing is worth its time if it saves one byte in this many.
+const WORTHWHILE_DIVISOR: usize = 32;
 
 #[derive(Clone, Debug)]
 pub(super) enum Values<B> {
@@ -18,9 +27,12 @@ pub(super) enum Values<B> {
 impl Values<Vec<u8>> {
     /// Compresses them, if that is worthwhile.
     pub(super) fn compress(&mut self) {
-        if let Self::Plain(plain) = self
-            && let Some(compressed) = compress_if_worthwhile(plain)
-        {
+        let Self::Plain(plain) = self else { return };
+        if plain.len() < MIN_BYTES {
+            return;
+        }
+        let compressed = compress(plain, LEVEL);
+        if compressed.len() < plain.len() - plain.len() / WORTHWHILE_DIVISOR {
             *self = Self::Compressed(compressed);
         }
     }
