@@ -15,6 +15,11 @@ const MAX_BYTES: usize = 32 << 10;
 
 /// From this rate on, that much comes within a usual round trip.
 const BUSY_BYTES_PER_SECOND: f64 = 1e6;
+
+/// A joiner's download is spread over dozens of connections, and a block's delay matters little to it. So a quarter of that
+/// rate is enough for it (journal/the-cost-of-messages.md).
+const JOINERS_BUSY_BYTES_PER_SECOND: f64 = BUSY_BYTES_PER_SECOND / 4.0;
+
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Any byte is a sign of life, so fewer than were awaited are read after this long.
@@ -34,11 +39,18 @@ impl LowWater {
         Self { bytes: 1, period_start: Instant::now(), period_bytes: 0, is_busy: false }
     }
 
-    pub(super) fn on_read(&mut self, bytes: usize, now: Instant) {
+    pub(super) fn on_read(
+        &mut self,
+        bytes: usize,
+        now: Instant,
+        has_synced: impl FnOnce() -> bool,
+    ) {
         self.period_bytes += bytes;
         let period = now - self.period_start;
         if period >= RATE_PERIOD {
-            self.is_busy = self.period_bytes as f64 >= BUSY_BYTES_PER_SECOND * period.as_secs_f64();
+            let busy_rate =
+                if has_synced() { BUSY_BYTES_PER_SECOND } else { JOINERS_BUSY_BYTES_PER_SECOND };
+            self.is_busy = self.period_bytes as f64 >= busy_rate * period.as_secs_f64();
             self.period_start = now;
             self.period_bytes = 0;
         }
@@ -84,12 +96,21 @@ mod tests {
     fn only_a_busy_connection_waits_and_never_for_more_than_it_needs() {
         let mut mark = LowWater::new();
         let start = mark.period_start;
-        mark.on_read(3 << 20, start + RATE_PERIOD / 2);
+        mark.on_read(3 << 20, start + RATE_PERIOD / 2, || true);
         assert_eq!(mark.bytes_for(1 << 20), 1);
-        mark.on_read(1, start + RATE_PERIOD);
+        mark.on_read(1, start + RATE_PERIOD, || true);
         assert_eq!([4, 9000, 1 << 20].map(|wanted| mark.bytes_for(wanted)), [1, 9000, MAX_BYTES]);
-        mark.on_read(3 << 20, start + RATE_PERIOD * 3 / 2);
-        mark.on_read(4, start + RATE_PERIOD * 12);
+        mark.on_read(3 << 20, start + RATE_PERIOD * 3 / 2, || true);
+        mark.on_read(4, start + RATE_PERIOD * 12, || true);
         assert_eq!(mark.bytes_for(1 << 20), 1);
+    }
+
+    #[test]
+    fn a_slower_connection_waits_only_until_the_node_has_synced() {
+        for (has_synced, expected) in [(false, MAX_BYTES), (true, 1)] {
+            let mut mark = LowWater::new();
+            mark.on_read(500_000, mark.period_start + RATE_PERIOD, || has_synced);
+            assert_eq!(mark.bytes_for(1 << 20), expected);
+        }
     }
 }

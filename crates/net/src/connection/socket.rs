@@ -24,6 +24,7 @@ use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::limits::{Charge, Meter, PeerBudget, Reservation};
+use crate::peer_manager::PeerManager;
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer, Unsealed,
 };
@@ -257,7 +258,8 @@ impl Source {
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            self.low_water.on_read(read, Instant::now());
+            let has_synced = || self.hub.inspect(PeerManager::has_synced);
+            self.low_water.on_read(read, Instant::now(), has_synced);
             self.traffic.count_received(read);
             self.traffic.pause_for(self.meter.pay(read)).await;
         }
