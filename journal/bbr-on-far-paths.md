@@ -36,6 +36,8 @@ Only `reno` and `cubic` are replaced. An operator who has chosen anything else, 
 | **nodes ask for BBR** | 17.4 | 1.05 | 0.87 |
 | before, where BBR is the machine's default | 17.5 | 1.05 | 0.87 |
 
+At full size, and with [compressed values](compressing-values.md), three such joins took 0.875, 0.899 and 0.886 of the link's time. Their link was full.
+
 ## Not measured
 
 - CUBIC, which the development machine does not allow as a namespace's default.

@@ -77,6 +77,29 @@ One thread cannot send 25 Gbit/s. So one waits for all sockets and timers, and a
 - **An idle node still misses 2 ms a second.** Among 50 nodes of `scripts/mesh` it took 3.6, 5.5, 4.5 and 4.9, and 0.1.0 beside it 3.7, 5.4, 4.8 and 4.7. So sparing the engine's wake-ups gains nothing that shows where all peers
   announce in the same moment. Half is the network's thread, which sends and reads about one message for each peer and root. Only telling fewer peers at once would change that, and it was not tried.
 
+## A second look at the network's thread
+
+Fifty nodes of `scripts/mesh` on one core, with the three variants side by side, twice. An idle node has about 17 peers.
+
+| µs a second, and wake-ups | the network | all threads |
+|---|--:|--:|
+| before | 1,573, 11.7; 1,604, 12.1 | 4,151; 4,477 |
+| **one task times the silence of all connections** | 1,485, 10.0; 1,539, 12.1 | 4,246; 4,379 |
+| and a ping after 5 s of silence, not 3 | 1,322, 8.7; 1,273, 9.3 | 4,098; 4,023 |
+
+The aim was 0.7 of the whole, and **is missed**: the network is only 37% of it, and its profile is flat. The later ping was not kept. It saves a fortieth of a percent of a core, and either gives a slow peer two seconds
+less to answer or finds a dead one two seconds later.
+
+A joiner on one core at 250 Mbit/s, from 50 peers over real TCP, spent a fifth of its time in the network's thread. Few of its connections reached the 1 MB a second from which a reader waits for 32 KiB.
+Until the node has synced, that rate is now a quarter. Followers keep the old one, since [waiting slows blocks](windows.md#fewer-wake-ups). Two runs each, in turn, of `one-core.toml` at a scale of 0.04:
+
+| | the network: ms a second | its wake-ups | the joiner: processor seconds | the join, s |
+|---|--:|--:|--:|--:|
+| 1 MB a second | 83, 76 | 691, 893 | 5.52, 5.62 | 13.6, 13.3 |
+| **250 kB** | 65, 65 | 532, 529 | 5.36, 5.39 | 13.5, 13.2 |
+
+Its core was not full. On a full one the thread is woken less often anyway, so the gain there may be smaller.
+
 ## Not kept
 
 A single slow reply makes a node give way to others for an unsigned block, and jitter is enough for that. Asking for two slow replies in a row took the honest, unsigned `home-blocks` from 4.66, 6.64 s to 4.29, 5.47.

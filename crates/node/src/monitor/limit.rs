@@ -17,7 +17,7 @@ const WINDOW: usize = 5;
 /// A resource that is used to this share is the limit.
 const SATURATED: f64 = 0.85;
 
-/// Compressing adds up to a third to a server's work. Below this share of the cores that still fits.
+/// Compressing adds up to half to a server's work. Below this share of the cores that still fits.
 const SPARE_BELOW: f64 = 0.7;
 
 /// The cores are the limit if work waits for each of them for this share of the time, and for longer than it runs.
