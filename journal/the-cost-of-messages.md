@@ -83,12 +83,15 @@ Fifty nodes of `scripts/mesh` on one core, with the three variants side by side,
 
 | µs a second, and wake-ups | the network | all threads |
 |---|--:|--:|
-| before | 1,573, 11.7; 1,604, 12.1 | 4,151; 4,477 |
-| **one task times the silence of all connections** | 1,485, 10.0; 1,539, 12.1 | 4,246; 4,379 |
+| **as it is** | 1,573, 11.7; 1,604, 12.1 | 4,151; 4,477 |
+| one task times the silence of all connections (`6d084f76`) | 1,485, 10.0; 1,539, 12.1 | 4,246; 4,379 |
 | and a ping after 5 s of silence, not 3 | 1,322, 8.7; 1,273, 9.3 | 4,098; 4,023 |
 
-The aim was 0.7 of the whole, and **is missed**: the network is only 37% of it, and its profile is flat. The later ping was not kept. It saves a fortieth of a percent of a core, and either gives a slow peer two seconds
-less to answer or finds a dead one two seconds later.
+The aim was 0.7 of the whole, and **is missed**: the network is only 37% of it, and its profile is flat. Neither change was kept.
+
+- The one task saves a twentieth of the network's time. But it goes on counting seconds while a connection's own task waits for a core, and so could blame a peer for our delay. Five tests of sockets lost
+  a peer in one run on starved cores. We did not show that this was the cause.
+- The later ping saves a fortieth of a percent of a core. It either gives a slow peer two seconds less to answer, or finds a dead one two seconds later.
 
 A joiner on one core at 250 Mbit/s, from 50 peers over real TCP, spent a fifth of its time in the network's thread. Few of its connections reached the 1 MB a second from which a reader waits for 32 KiB.
 Until the node has synced, that rate is now a quarter. Followers keep the old one, since [waiting slows blocks](windows.md#fewer-wake-ups). Two runs each, in turn, of `one-core.toml` at a scale of 0.04:

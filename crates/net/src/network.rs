@@ -25,7 +25,7 @@ use crate::node_url::NodeUrl;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::waking::Waking;
-use crate::{bind, connection, dialler, listener};
+use crate::{bind, dialler, listener};
 
 /// One thread receives more than this many cores can verify.
 const CORES_PER_HELPER: usize = 4;
@@ -83,7 +83,6 @@ impl NetworkHandle {
         let discovery = Discovery::start(&hub, udp, exchanges)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
-        tokio::spawn(connection::watch_all(hub.clone()));
         tokio::spawn(hub.uplink.clone().run());
         Ok(Self { hub, discovery, threads, waking })
     }

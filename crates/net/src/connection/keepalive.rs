@@ -7,9 +7,6 @@
 //! A peer need not speak until it is pinged, and a ping can wait for minutes behind a large answer. So until the ping
 //! has arrived, a peer that takes the bytes before it is not silent either.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkspur_wire::PeerId;
@@ -30,31 +27,19 @@ const MIN_TIMEOUT_TICKS: u32 = 10;
 /// Even a connection that has been slow before is given up after this, as other clients do.
 const MAX_TIMEOUT_TICKS: u32 = 30;
 
-/// For every connection: pings when needed, tells the budget how it moves, and gives up its peer if that is silent.
-/// With a timer of its own, each connection's task would be woken every second. It runs until the network stops.
-pub(crate) async fn watch_all(hub: Arc<Hub>) {
-    let mut watched = BTreeMap::<PeerId, Keepalive>::new();
+/// Pings when needed, tells the budget how the connection moves, and returns when the peer is given up.
+pub(super) async fn until_silent(hub: &Hub, peer: PeerId, handle: &ConnectionHandle) {
+    let mut keepalive = Keepalive::default();
     let mut ticks = hub.ticks(TICK);
     loop {
         ticks.tick().await;
-        let handles = hub.handles();
-        watched.retain(|peer, _| handles.contains_key(peer));
-        for (&peer, handle) in handles.iter().filter(|(_, it)| it.is_established.load(Relaxed)) {
-            handle.budget.on_second(handle.traffic.received());
-            let keepalive = watched.entry(peer).or_default();
-            match keepalive.tick(&handle.traffic, || hub.uplink.arrived_bytes(peer)) {
-                Verdict::Fine => {}
-                Verdict::Ping => handle.outbox.push_empty(PING),
-                Verdict::Dead => handle.given_up.notify_one(),
-            }
+        handle.budget.on_second(handle.traffic.received());
+        match keepalive.tick(&handle.traffic, || hub.uplink.arrived_bytes(peer)) {
+            Verdict::Fine => {}
+            Verdict::Ping => handle.outbox.push_empty(PING),
+            Verdict::Dead => return,
         }
     }
-}
-
-/// Has a connection [watched](watch_all), and returns when its peer is given up.
-pub(super) async fn until_silent(handle: &ConnectionHandle) {
-    handle.is_established.store(true, Relaxed);
-    handle.given_up.notified().await;
 }
 
 /// Returns when a handshake that begins now is given up. It has as long as a silent connection, which

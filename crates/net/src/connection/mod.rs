@@ -1,6 +1,7 @@
 //! One connection, from its first byte to its last.
 //!
-//! After the handshake, one task reads and writes side by side, so that neither waits for the other.
+//! After the handshake, one task reads, writes and sends pings side by side, so that none of the
+//! three waits for another.
 
 mod end;
 mod handshake;
@@ -22,7 +23,6 @@ use tracing::debug;
 
 use self::end::ConnectionError;
 use self::handshake::Established;
-pub(crate) use self::keepalive::watch_all;
 use self::socket::{Reader, Writer};
 use crate::close_reasons::CloseReason;
 use crate::event::Event;
@@ -86,7 +86,7 @@ async fn exchange_messages(hub: Arc<Hub>, established: Established) {
     let mut writing = pin!(write(writer, &handle));
     let (mut end, may_write) = tokio::select! {
         Err(end) = read(&hub, peer, &handle, &mut reader) => (end, true),
-        () = keepalive::until_silent(&handle) => (ConnectionError::Timeout, true),
+        () = keepalive::until_silent(&hub, peer, &handle) => (ConnectionError::Timeout, true),
         () = handle.budget.evicted() => (ConnectionError::Evicted, true),
         () = handle.outbox.closed() => (ConnectionError::Closed, true),
         written = &mut writing => (written.map_or_else(ConnectionError::from, |()| ConnectionError::Closed), false),

@@ -12,7 +12,6 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use larkspur_queue::{Class, Service};
 use larkspur_wire::{Encoding, Outgoing, Raw, Request};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use self::compression::Compression;
 pub(crate) use self::large_answer::LargeAnswer;
@@ -31,10 +30,6 @@ pub(crate) struct ConnectionHandle {
     pub(crate) outbox: Outbox,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) budget: Arc<PeerBudget>,
-    /// Whether its handshake is over, and so its silence is timed.
-    pub(crate) is_established: AtomicBool,
-    /// Notified once it has been silent for too long.
-    pub(crate) given_up: Notify,
     /// Whether the network's owner has reported it as a liar.
     pub(crate) has_lied: AtomicBool,
     /// What its answers so far [count for](crate::limits::CodeBonus) beyond their bytes.
@@ -59,8 +54,6 @@ impl ConnectionHandle {
             outbox,
             traffic,
             budget,
-            is_established: AtomicBool::new(false),
-            given_up: Notify::new(),
             has_lied,
             bonus_bytes,
             compression: Compression::default(),
