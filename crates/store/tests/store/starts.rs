@@ -1,15 +1,17 @@
 //! What a start after a crash reads does not grow with the store, and the scrub reads the rest in order.
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
+use larkspur_chain::Block;
 use larkspur_simfs::{SectorHarm, SimFs};
-use larkspur_store::{Error, Options, Result, Store};
-use larkspur_trie::Proven;
+use larkspur_store::{Error, Options, ParityCheck, Result, Store};
+use larkspur_trie::{EMPTY_CODE, Proven};
 
 use crate::crashes::is_log;
-use crate::layout::{change, commit, key};
+use crate::layout::{change, commit, commit_block, key, with_code};
 
 const MIB: u64 = 1 << 20;
 
@@ -106,4 +108,59 @@ fn the_scrub_of_an_aged_store_takes_a_few_reads_between_pauses_and_not_one_for_e
     pause();
     assert!(rounds.borrow().iter().all(|reads| *reads <= 33), "{rounds:?}");
     assert!(rounds.borrow().iter().sum::<u64>() < 50, "{rounds:?}");
+}
+
+#[test]
+fn an_opening_replays_at_most_256_mib_of_a_follower_with_a_large_index() {
+    let disk = SimFs::default();
+    let options = Options { page_bytes: 100, retained_roots: 1, ..Options::default() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let mut keys = Vec::from_iter((0..400_000).map(key));
+    keys.sort();
+    let mut import = store.import();
+    keys.iter().for_each(|key| import.slot(B256::ZERO, *key, &[1; 32]).unwrap());
+    import.account(B256::ZERO, 0, Default::default(), EMPTY_CODE).unwrap();
+    import.finish().unwrap();
+    let index_bytes = store.reader().sizes().unwrap().index;
+    assert!(32 * index_bytes > 380 * MIB, "{index_bytes}");
+    for number in 1..=90u32 {
+        let code = Bytes::from(number.to_be_bytes().repeat(1 << 20));
+        let accounts = vec![with_code(key(number.into()), &code)];
+        commit_block(&mut store, Block { accounts, codes: vec![code] });
+    }
+    drop(store);
+    let (_, bytes) = read_bytes(&disk, || disk.open_store(options).unwrap());
+    assert!(bytes < 256 * MIB + 2 * index_bytes, "{bytes}");
+}
+
+#[test]
+fn an_opening_does_not_read_small_codes_that_lie_scattered_among_large_ones() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let code = |at: u32, words| Bytes::from(at.to_be_bytes().repeat(words));
+    let mut import = store.import();
+    for at in 0..1_000 {
+        import.code(&code(at, 10)).unwrap();
+        import.code(&code(at, 20_000)).unwrap();
+    }
+    import.finish().unwrap();
+    store.close().unwrap();
+    let before = disk.reads();
+    let store = disk.open_store(Options::default()).unwrap();
+    assert!(disk.reads() - before < 200, "{}", disk.reads() - before);
+    for code in (0..1_000).map(|at| code(at, 10)) {
+        assert_eq!(store.reader().code(&keccak256(&code)), Ok(Some(code)));
+    }
+}
+
+#[test]
+fn the_check_by_parity_reads_a_store_once_and_finds_what_parity_cannot_mend() {
+    let (disk, files) = large();
+    let check = || Store::check_device_by_parity(Arc::new(disk.clone()), Path::new(SimFs::STORE));
+    let (checked, bytes) = read_bytes(&disk, check);
+    assert!(checked == Ok(ParityCheck::default()) && bytes < 400 * MIB, "{checked:?}, {bytes}");
+    disk.harm_sector(&files[0], 8_192..12_288, SectorHarm::Zeros);
+    assert_eq!(check().unwrap().unlike_parity.len(), 1);
+    disk.harm_sector(&files[0], 100_000..200_000, SectorHarm::Zeros);
+    assert!(matches!(check(), Err(Error::Damaged(_))));
 }
