@@ -4,16 +4,17 @@
 //! the window meanwhile. A root that is not held is refused. A root that is held never is, however
 //! small the budget: other clients stop asking a peer that refuses. Requests by hash are in `pieces.rs`.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Error, Reader, View};
+use larkspur_store::{Error, Reader, Scans, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
 use larkspur_wire::{
     Answer, DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response,
 };
 
-use crate::budget::{Budget, MAX_BLOBS};
+use crate::budget::{Budget, MAX_BLOBS, MAX_LOOKUPS};
+use crate::ranges::MAX_INLINE_PAGE_BYTES;
 use crate::sink::{Lists, Sink};
 use crate::{RecentPieces, pieces, ranges};
 
@@ -22,7 +23,7 @@ use crate::{RecentPieces, pieces, ranges};
 /// Blocks are not in the store, so a request for them is refused.
 pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<Response, Error> {
     answer_on::<Lists>(
-        Budget::new(request, None),
+        Budget::new(request, Duration::MAX),
         reader,
         &RecentPieces::default(),
         request,
@@ -40,7 +41,7 @@ pub fn answer_within(
     encoding: Encoding,
     time: Duration,
 ) -> Result<Answer, Error> {
-    let budget = Budget::new(request, Instant::now().checked_add(time));
+    let budget = Budget::new(request, time);
     match encoding {
         Encoding::Snap => answer_on::<Lists>(budget, reader, recent, request, encoding),
         Encoding::Packed => answer_on::<LeafPacker>(budget, reader, recent, request, encoding),
@@ -56,7 +57,7 @@ pub fn answer_while_joining(
     encoding: Encoding,
     time: Duration,
 ) -> Result<Answer, Error> {
-    let budget = Budget::new(request, Instant::now().checked_add(time));
+    let budget = Budget::new(request, time);
     match request {
         _ if encoding == Encoding::Snap || request.root().is_some() => {
             Ok(Response::refusal(request).into())
@@ -72,7 +73,7 @@ pub fn answer_while_joining(
 }
 
 fn answer_on<S: Sink>(
-    budget: Budget,
+    mut budget: Budget,
     reader: &Reader,
     recent: &RecentPieces,
     request: &Request,
@@ -80,9 +81,14 @@ fn answer_on<S: Sink>(
 ) -> Result<Answer, Error> {
     match (request, request.root().and_then(|root| reader.at(&root))) {
         (Request::GetAccountRange { span, known, .. }, Some(view)) => {
+            let tree_bytes = if encoding == Encoding::Packed { MAX_INLINE_PAGE_BYTES } else { 0 };
+            let scans = Scans::Accounts(*span, tree_bytes);
+            budget.read_ahead(|bytes, go_on| reader.read_scans_ahead(scans, bytes, go_on));
             ranges::accounts::<S>(&view, *span, *known, encoding, budget)
         }
         (Request::GetStorageRanges { accounts, span, known, .. }, Some(view)) => {
+            let scans = Scans::Storage(&accounts[..accounts.len().min(MAX_LOOKUPS)], *span);
+            budget.read_ahead(|bytes, go_on| reader.read_scans_ahead(scans, bytes, go_on));
             ranges::storage::<S>(&view, accounts, *span, *known, encoding, budget)
         }
         (Request::GetTrieNodes { paths, .. }, Some(view)) => {
@@ -112,7 +118,9 @@ fn codes(
 ) -> Result<Response, Error> {
     let mut codes = Vec::new();
     let largest = LARGE_ITEM_BYTES.max(bytes as usize);
-    for (hash, code) in hashes.iter().take(MAX_BLOBS).zip(reader.codes(hashes)) {
+    let hashes = &hashes[..hashes.len().min(MAX_BLOBS)];
+    budget.read_ahead(|bytes, go_on| reader.read_codes_ahead(hashes, bytes, go_on));
+    for (hash, code) in hashes.iter().zip(reader.codes(hashes)) {
         let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { code? };
         budget.looked_up();
         if let Some(code) = code.filter(|code| code.len() <= largest) {

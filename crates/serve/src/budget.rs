@@ -15,7 +15,11 @@ const MAX_BYTES: u64 = 2 << 20;
 
 /// The most trees that one answer opens. Even from memory, this many at scattered places take four
 /// times as long as a range of `MAX_BYTES`.
-const MAX_LOOKUPS: usize = 4096;
+pub(crate) const MAX_LOOKUPS: usize = 4096;
+
+/// Reading ahead may take this many times as long as an answer. On a volume that is also applying a block, each
+/// round of reads takes about one answer's time.
+const READ_AHEAD_FACTOR: u32 = 4;
 
 /// The clock is read at least once in this many lookups.
 const CLOCK_LOOKUPS: usize = 16;
@@ -51,15 +55,26 @@ pub(crate) struct Budget {
     limit: usize,
     bytes: usize,
     lookups: usize,
+    time: Duration,
     deadline: Option<Instant>,
     /// Whether lookups or time have run out.
     is_exhausted: bool,
 }
 
 impl Budget {
-    pub(crate) fn new(request: &Request, deadline: Option<Instant>) -> Self {
+    /// For an answer that may take `time`. The longest is no limit.
+    pub(crate) fn new(request: &Request, time: Duration) -> Self {
         let limit = request.bytes().min(MAX_BYTES) as usize;
-        Self { limit, bytes: 0, lookups: 0, deadline, is_exhausted: false }
+        let deadline = Instant::now().checked_add(time);
+        Self { limit, bytes: 0, lookups: 0, time, deadline, is_exhausted: false }
+    }
+
+    /// Lets `read` fetch the bytes that are left from the disk, for as long as its second argument returns true.
+    /// The answer's own time begins after that, since an answer that ended sooner would waste those reads.
+    pub(crate) fn read_ahead(&mut self, read: impl FnOnce(usize, &dyn Fn() -> bool)) {
+        let end = Instant::now().checked_add(self.time.saturating_mul(READ_AHEAD_FACTOR));
+        read(self.bytes_left(), &|| end.is_none_or(|end| Instant::now() < end));
+        self.deadline = Instant::now().checked_add(self.time);
     }
 
     /// Counts bytes that go into the answer.

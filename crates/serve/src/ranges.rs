@@ -16,7 +16,7 @@ use crate::sink::Sink;
 const MAX_INLINE_SLOTS: usize = 256;
 
 /// A tree whose pages are larger than this has more slots than that, and is not read to find out.
-const MAX_INLINE_PAGE_BYTES: u64 = 18 << 10;
+pub(crate) const MAX_INLINE_PAGE_BYTES: u64 = 18 << 10;
 
 /// The first accounts of `span`. In the packed encoding, small storage trees go with them.
 pub(crate) fn accounts<S: Sink>(

@@ -50,6 +50,8 @@ pub struct Config {
     pub checkpoint_bytes: usize,
     /// The longest that it waits, on a healthy disk.
     pub checkpoint_interval: Duration,
+    /// The most verified data that may be waiting in memory for its write.
+    pub unwritten_bytes: usize,
     /// The most memory that recent blocks take.
     pub block_cache_bytes: usize,
     /// The room on the disk for blocks that wait for an earlier one. See
@@ -81,6 +83,7 @@ impl Config {
             fresh_intervals: 8,
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
+            unwritten_bytes: usize::MAX,
             // A window of 128 blocks with 10,000 changes each nearly fits.
             block_cache_bytes: 96 << 20,
             saved_blocks_bytes: larkspur_store::Options::default().saved_blocks_bytes(),
@@ -101,10 +104,15 @@ impl Config {
         self.network.root_interval.saturating_mul(self.fresh_intervals)
     }
 
+    /// The most verified data that may be neither written nor durable.
+    fn pending_bytes(&self) -> usize {
+        self.checkpoint_bytes.min(self.unwritten_bytes)
+    }
+
     /// How many bytes of blocks may be fetched ahead of the one that is applied next. More than one
     /// write can take would gain nothing. Those that wait are saved, and so must fit the disk too.
     pub(crate) fn block_lookahead_bytes(&self) -> usize {
-        (self.checkpoint_bytes / WAITING_BLOCKS_IN_LIMIT)
+        (self.pending_bytes() / WAITING_BLOCKS_IN_LIMIT)
             .min(MERGED_BYTES)
             .min(self.saved_blocks_bytes)
     }
@@ -116,7 +124,7 @@ impl Config {
 
     /// The cap that these settings put on every request.
     pub(crate) fn request_limit_bytes(&self) -> usize {
-        self.max_request_bytes.min(self.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
+        self.max_request_bytes.min(self.pending_bytes() / REQUESTS_IN_LIMIT).max(1)
     }
 }
 

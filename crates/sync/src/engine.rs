@@ -280,6 +280,7 @@ impl Engine {
                 self.rebuilder.on_outlines(id, outlines);
             }
             (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
+            (Event::ReadAhead(number), Some(syncer)) => syncer.on_read_ahead(number, now),
             (Event::Written(written), Some(syncer)) => {
                 syncer.on_written(written, now);
                 if let Some(base) = syncer.base() {
@@ -294,6 +295,7 @@ impl Engine {
                 Event::FilesChecked
                 | Event::Verified(_)
                 | Event::Sketched(_)
+                | Event::ReadAhead(_)
                 | Event::Written(_)
                 | Event::Checkpointed,
                 None,

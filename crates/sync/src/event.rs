@@ -10,8 +10,8 @@ use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::chain::Voting;
 use crate::jobs::{
-    Checkpoint, HeaderLogJob, LoggedHeaders, ReadSketches, Sketches, Verified, Verify, Write,
-    WriteResult,
+    Checkpoint, HeaderLogJob, LoggedHeaders, ReadAhead, ReadSketches, Sketches, Verified, Verify,
+    Write, WriteResult,
 };
 use crate::peers::Connection;
 use crate::phase::{Ready, Submission};
@@ -67,6 +67,8 @@ pub enum Event {
     Verified(Verified),
     /// A [`Job::Sketch`] is done.
     Sketched(Sketches),
+    /// The [`Job::ReadAhead`] for the block with this number is done.
+    ReadAhead(u64),
     /// The [`Job::HeaderLog`] is done.
     HeadersLogged(LoggedHeaders),
     /// The oldest [`Job::Write`] is done.
@@ -122,6 +124,8 @@ pub enum Job {
     Verify(Verify),
     /// Reads the store for a heal. Any number may run at once, in any order.
     Sketch(ReadSketches),
+    /// Waits for the disk to read the pages of a block. It may run beside any other job, and should not hold one up.
+    ReadAhead(ReadAhead),
     /// Writes and reads the header log. It may run beside any other job.
     HeaderLog(HeaderLogJob),
     /// Changes the store. Writes must run one at a time, in the order given.
@@ -137,6 +141,7 @@ impl Job {
         match self {
             Self::Verify(verify) => Ok(Event::Verified(verify.run(&store.reader()))),
             Self::Sketch(sketch) => sketch.run(&store.reader()).map(Event::Sketched),
+            Self::ReadAhead(job) => Ok(Event::ReadAhead(job.run(&store.reader()))),
             Self::HeaderLog(job) => Ok(Event::HeadersLogged(job.run(&store.reader()))),
             Self::Write(write) => {
                 write.make_room(store, || true)?;

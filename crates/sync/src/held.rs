@@ -22,6 +22,8 @@ pub(crate) struct Held {
     pub checked: CheckedBlocks,
     /// See [`Store::waiting_hashes`].
     pub waiting: Vec<B256>,
+    /// See [`Store::is_cold_download`].
+    pub is_cold_download: bool,
 }
 
 impl Held {
@@ -38,6 +40,7 @@ impl Held {
             tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),
             waiting: store.waiting_hashes(),
+            is_cold_download: store.is_cold_download(),
         }
     }
 

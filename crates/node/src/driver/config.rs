@@ -19,7 +19,7 @@ use crate::{DataDir, Settings, http};
 /// What is taken off `--memory` for the program, its threads, and what the allocator keeps for each.
 const PROCESS_BYTES: u64 = 48 << 20;
 
-/// Data on its way to a checkpoint may take the shared memory divided by this. It is held up to three
+/// Verified data on its way to the disk may take the shared memory divided by this. It is held up to three
 /// times over: as a reply, as leaves, and as the store's pages.
 const BACKLOG_DIVISOR: u64 = 6;
 
@@ -108,7 +108,8 @@ fn store(network: &Network, settings: &Settings) -> Options {
 
 pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
-        checkpoint_bytes: settings.checkpoint_bytes.min(share(settings, BACKLOG_DIVISOR)) as usize,
+        checkpoint_bytes: settings.checkpoint_bytes as usize,
+        unwritten_bytes: share(settings, BACKLOG_DIVISOR) as usize,
         block_cache_bytes: share(settings, BLOCKS_DIVISOR) as usize,
         fresh_intervals: fresh_intervals(network, settings),
         checkpoint_interval: settings.checkpoint_interval,

@@ -40,8 +40,10 @@ pub(super) fn run(
     #[cfg(target_os = "linux")]
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
+    let reader = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "read-ahead".into());
+    let reader = reader.build().expect("threads can start");
     let mut sync_loop =
-        SyncLoop { shared, net, engine, checkers, sketching: Arc::default(), store: None };
+        SyncLoop { shared, net, engine, checkers, reader, sketching: Arc::default(), store: None };
     let mut head_watch = HeadWatch::default();
     let mut was_idle = false;
     while !shared.is_stopping() {
@@ -86,6 +88,8 @@ struct SyncLoop<'a> {
     /// The store's writer has rayon's own threads. If it shared these, each step of a write would wait
     /// for the replies that were queued before it.
     checkers: ThreadPool,
+    /// One thread, for the jobs that only wait for the disk. A machine with one core has no checker to spare.
+    reader: ThreadPool,
     /// Each job that reads the store for a heal has a clone.
     sketching: Arc<()>,
     /// Present while the store is open.
@@ -161,6 +165,10 @@ impl SyncLoop<'_> {
                     access.sketch(sketch);
                     drop(sketching);
                 });
+            }
+            (Action::Run(Job::ReadAhead(job)), _) => {
+                let access = self.shared.store.clone();
+                self.reader.spawn(move || access.read_ahead(job));
             }
             (Action::Run(Job::HeaderLog(job)), _) => {
                 let access = self.shared.store.clone();

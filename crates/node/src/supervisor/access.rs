@@ -8,7 +8,9 @@ use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
 use larkspur_serve::{RecentPieces, answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
-use larkspur_sync::{ChainReader, Checkpoint, Event, HeaderLogJob, ReadSketches, Ready, Verify};
+use larkspur_sync::{
+    ChainReader, Checkpoint, Event, HeaderLogJob, ReadAhead, ReadSketches, Ready, Verify,
+};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{Answer, Encoding, Request, Response};
 use parking_lot::RwLock;
@@ -173,6 +175,11 @@ impl Access {
     /// Reads the store for a heal.
     pub fn sketch(&self, sketches: ReadSketches) {
         self.run(|reader| Ok(Some(Event::Sketched(sketches.run(reader)?))));
+    }
+
+    /// Reads the pages that a block will change.
+    pub fn read_ahead(&self, job: ReadAhead) {
+        self.run(|reader| Ok(Some(Event::ReadAhead(job.run(reader)))));
     }
 
     /// Writes and reads the header log.

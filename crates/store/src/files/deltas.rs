@@ -153,7 +153,7 @@ impl HeldDeltas {
         }
     }
 
-    pub(super) fn has(&self, record: Location) -> bool {
+    pub(crate) fn has(&self, record: Location) -> bool {
         self.0.read().get(record).is_some()
     }
 

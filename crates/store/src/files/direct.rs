@@ -134,6 +134,11 @@ impl DirectAppends {
         Ok(true)
     }
 
+    /// Whether the file lacks any append that has begun.
+    pub(super) fn is_busy(&self) -> bool {
+        !self.0.state.lock().parts.is_empty()
+    }
+
     /// Where the last append ends, or zero.
     pub(super) fn end(&self) -> u64 {
         self.0.state.lock().end

@@ -46,6 +46,8 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
+    /// See [`Self::note_read_in_parts`].
+    pub(super) read_in_parts: RwLock<Vec<BTreeSet<LogPosition>>>,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -101,6 +103,7 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
+            read_in_parts: RwLock::default(),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
@@ -141,6 +144,11 @@ impl Log {
     /// The position up to which a power cut loses nothing.
     pub(crate) fn durable(&self) -> LogPosition {
         self.tail.lock().durable
+    }
+
+    /// Whether the device is being given a queued append.
+    pub(crate) fn is_appending(&self) -> bool {
+        self.tail.lock().head.as_ref().is_some_and(|head| head.file.is_appending())
     }
 
     /// The number of the head, or of the next file if there is no head.

@@ -160,6 +160,10 @@ impl File for OsFile {
         self.direct.begin((&self.file, &self.path), parts, offset, cache)
     }
 
+    fn is_appending(&self) -> bool {
+        self.direct.is_busy()
+    }
+
     fn allocate(&self, len: u64) -> io::Result<()> {
         match fallocate(&self.file, FallocateFlags::empty(), 0, len) {
             // Such a file system cannot promise room, and the store does without its reserve.

@@ -16,17 +16,15 @@ pub(super) const BLOCK_BYTES: u64 = 4 << 10;
 const DELTA_GAP_BYTES: u64 = 32 << 10;
 
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
-const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
+pub(super) const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
+
+/// The blocks whose pages are remembered as read in parts. The oldest has been applied by the time that it goes.
+const NOTED_BLOCKS: usize = 4;
 
 impl Log {
     /// Whether a sample of `records` is in memory.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
-        // The table at the start of a page is read so often that it outlasts the rest in the cache.
-        let is_cached = |record: Location| {
-            let middle = record.end() - record.bytes().div_ceil(2);
-            self.deltas().has(record)
-                || self.file(record.start.file).is_none_or(|file| file.is_cached(middle))
-        };
+        let is_cached = |record| self.deltas().has(record) || !self.lacks_cached(record);
         let seems_cached = records.step_by(SAMPLE_ONE_IN).all(is_cached);
         if !seems_cached {
             self.cold_reads.fetch_add(1, Relaxed);
@@ -34,7 +32,28 @@ impl Log {
         seems_cached
     }
 
-    /// How often that was not so.
+    /// Whether the device would have to read some of `record`. Finding that out starts a read.
+    pub(crate) fn lacks_cached(&self, record: Location) -> bool {
+        // The table at the start of a page is read so often that it outlasts the rest in the cache.
+        let middle = record.end() - record.bytes().div_ceil(2);
+        self.file(record.start.file).is_some_and(|file| !file.is_cached(middle))
+    }
+
+    /// Notes that the parts which a block needs of the pages with these `bases` are cached.
+    pub(crate) fn note_read_in_parts(&self, bases: impl Iterator<Item = Location>) {
+        let mut blocks = self.read_in_parts.write();
+        if blocks.len() == NOTED_BLOCKS {
+            blocks.remove(0);
+        }
+        blocks.push(bases.map(|base| base.start).collect());
+    }
+
+    /// Whether that has lately been done for `base`.
+    pub(crate) fn was_read_in_parts(&self, base: Location) -> bool {
+        self.read_in_parts.read().iter().any(|bases| bases.contains(&base.start))
+    }
+
+    /// How often a sample was [not in memory](Self::seems_cached).
     pub(crate) fn cold_reads(&self) -> u64 {
         self.cold_reads.load(Relaxed)
     }

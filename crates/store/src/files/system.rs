@@ -122,6 +122,11 @@ pub trait File: Send + Sync {
         self.write_parts(parts, offset)
     }
 
+    /// Whether any of those has yet to reach the file.
+    fn is_appending(&self) -> bool {
+        false
+    }
+
     /// Makes the file take `len` bytes of the disk, without writing them.
     fn allocate(&self, len: u64) -> io::Result<()>;
 

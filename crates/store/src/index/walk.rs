@@ -37,6 +37,11 @@ impl Walk {
         Self { next: Some((Tree::Accounts, first)), accounts_only: true }
     }
 
+    /// Through every page from the one of `tree` that holds `first`.
+    pub(crate) fn starting_at(tree: Tree, first: B256) -> Self {
+        Self { next: Some((tree, first)), accounts_only: false }
+    }
+
     pub(crate) fn is_done(&self) -> bool {
         self.next.is_none()
     }

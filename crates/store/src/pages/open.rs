@@ -46,6 +46,17 @@ pub(crate) struct OpenPage {
 }
 
 impl OpenPage {
+    /// The bytes of a large base that are read first.
+    pub(crate) const FRONT: Range<usize> = 0..FRONT_BYTES;
+
+    /// Where in the base of `page` the sections are that `span` reaches, if its table says so.
+    pub(crate) fn place_of(log: &Log, page: &IndexedPage, span: Span) -> Option<Range<usize>> {
+        let buffers = &mut ReadBuffers::default();
+        let (page, table_end) = Self::read_table(log, page, FRONT_BYTES, buffers).ok()??;
+        let at = page.leaves_of(page.rows_in(&span));
+        Some(table_end + at.start..table_end + at.end)
+    }
+
     /// Reads a page that has not been [prefetched](RawPage::prefetch), with the sections that the ascending `spans` reach.
     pub(crate) fn read_alone(log: &Log, page: &IndexedPage, spans: &[Span]) -> Result<Box<Self>> {
         if page.stored.base().bytes() > WHOLE_BYTES {

@@ -1,5 +1,6 @@
 //! Reading: held roots, their leaves, and their trie nodes. No read waits for the writer's disk.
 
+mod ahead;
 mod codes;
 mod cursor;
 mod nodes;
@@ -10,6 +11,7 @@ mod sharing;
 mod trail;
 mod view;
 
+pub use self::ahead::Scans;
 pub use self::cursor::Cursor;
 pub use self::old_blocks::OldBlocks;
 pub use self::reader::{Reader, Sizes};

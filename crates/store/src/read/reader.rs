@@ -27,7 +27,7 @@ const MEASURED_TOGETHER: usize = 192;
 /// A handle for reading, cheap to clone. It never waits for the writer's disk.
 #[derive(Clone)]
 pub struct Reader {
-    shared: Arc<Shared>,
+    pub(super) shared: Arc<Shared>,
     published: Arc<RwLock<Published>>,
     options: Arc<Options>,
 }

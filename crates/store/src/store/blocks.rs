@@ -202,7 +202,8 @@ impl Store {
     }
 
     /// Applies blocks to whatever parts of a download are here, so that they need not be healed. This
-    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
+    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint. Only a
+    /// [cold download](Self::is_cold_download) may say that it is not, and then needs a checkpoint at once.
     /// `next_block` is the block that follows them.
     ///
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed

@@ -68,6 +68,7 @@ impl Store {
             lacked_room: has_unmarked_writes,
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
+            has_left_cache: false,
             may_give_up: None,
             proposed: None,
         };

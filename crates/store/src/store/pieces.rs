@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_chain::TrustedHeader;
+use larkspur_trie::{Path, Tree};
 
 use super::{Store, Written};
 use crate::meta::Meta;
@@ -179,13 +180,16 @@ impl Store {
         meta: Meta,
         progress: Progress,
     ) -> Result<Written> {
+        self.look_at_cache();
         let bytes = changes.records.len();
         let bulk_bytes = self.writer.options().bulk_bytes();
         let is_among_bulk =
             self.writer.meta().is_first_download() && self.maintenance.is_bulk(&self.writer);
         let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) as i64 {
             Durability::LaterQueued
-        } else if bytes >= bulk_bytes || (is_among_bulk && bytes >= bulk_bytes / AMONG_BULK_DIVISOR)
+        } else if bytes >= bulk_bytes
+            || (is_among_bulk && bytes >= bulk_bytes / AMONG_BULK_DIVISOR)
+            || self.queues_all_writes()
         {
             Durability::LaterInBulk
         } else {
@@ -194,6 +198,29 @@ impl Store {
         self.cache_credit_bytes -= bytes as i64;
         self.heal_bytes += changes.bytes();
         self.write_unchecked(changes, meta, progress, durability, false)
+    }
+
+    /// Whether it has never been complete, and has been found to have pages that are not cached.
+    pub fn is_cold_download(&self) -> bool {
+        self.has_left_cache && self.position().base().is_none()
+    }
+
+    /// Finds that out, by a page that the root picks at random.
+    fn look_at_cache(&mut self) {
+        if !self.has_left_cache && self.position().base().is_none() {
+            let path = Path::new(&self.root(), 64);
+            let page = self.writer.shared().index.read().page_above(Tree::Accounts, &path);
+            self.has_left_cache = page.is_some_and(|page| self.log().lacks_cached(page.base()));
+        }
+    }
+
+    /// Whether small writes and blocks join the queue of a download in bulk. To wait for that to empty, and then for
+    /// a sync among the reads for the next block, would leave the device without writes for a tenth of the time.
+    fn queues_all_writes(&self) -> bool {
+        self.is_cold_download()
+            && self.cache_credit_bytes < 0
+            && self.maintenance.is_bulk(&self.writer)
+            && crate::files::knob("K_QUEUE", 1) == 1
     }
 
     fn leaves_no_debt(&self, changes: &Changes) -> bool {
@@ -214,7 +241,9 @@ impl Store {
     ) -> Result<Written> {
         self.heal_bytes += if is_large { changes.reverts.len() } else { changes.bytes() };
         let keeps_base = is_large && self.has_base();
-        self.write_unchecked(changes, meta, progress, Durability::Now, keeps_base)
+        let durability =
+            if self.queues_all_writes() { Durability::LaterInBulk } else { Durability::Now };
+        self.write_unchecked(changes, meta, progress, durability, keeps_base)
     }
 
     /// Whether `bytes` may be written after the provisional writes. A usual write is always tried: if that

@@ -33,6 +33,9 @@ impl Engine {
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         let sketches = sketches.map(|job| job.for_opening(self.openings));
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
+        if let Some(job) = syncer.next_to_read_ahead(context) {
+            self.actions.push(Action::Run(Job::ReadAhead(job)));
+        }
         let mut writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         for write in &mut writes {
             write.given_up = self.chain.released_anchor();

@@ -1,8 +1,8 @@
 //! Data on its way from a peer to a checkpoint, and the bound on it.
 //!
 //! One limit covers replies that are expected, being verified, being written, or written and not
-//! yet durable. So it bounds both memory and what a crash can cost, and a slow disk simply leaves
-//! less room for new requests.
+//! yet durable. So it bounds what a crash can cost, and a slow disk simply leaves less room for new requests.
+//! What is written takes no memory, so a small machine has a second limit on the rest.
 //!
 //! Time is counted from when a reply was verified. No more are verified while the writer is a quarter
 //! of the interval behind, and the checkpoint begins after half of it.
@@ -33,6 +33,7 @@ const WRITER_DELAY_DIVISOR: u32 = 4;
 #[derive(Debug)]
 pub(crate) struct Backlog {
     limit_bytes: usize,
+    memory_bytes: usize,
     interval: Duration,
     /// The writes that have been handed out and not yet reported, oldest first.
     writes: VecDeque<PendingWrite>,
@@ -63,13 +64,18 @@ pub(crate) struct Usage {
     bytes: usize,
     /// The part of that which has arrived and is not written yet.
     queued_bytes: usize,
+    /// The part that is written.
+    written_bytes: usize,
     limit_bytes: usize,
+    /// The limit on all but that part.
+    memory_bytes: usize,
 }
 
 impl Backlog {
     pub(crate) fn new(limit_bytes: usize, interval: Duration) -> Self {
         Self {
             limit_bytes,
+            memory_bytes: usize::MAX,
             interval,
             writes: VecDeque::new(),
             writes_done: 0,
@@ -78,16 +84,31 @@ impl Backlog {
         }
     }
 
+    /// The same, with a limit on the verified data that is not written yet.
+    pub(crate) fn with_memory(self, memory_bytes: usize) -> Self {
+        Self { memory_bytes, ..self }
+    }
+
     pub(crate) fn limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.memory_bytes
     }
 
     /// What the writes and checkpoints use of the limit. Callers add what they hold themselves.
     pub(crate) fn usage(&self) -> Usage {
         let writing: usize = self.writes.iter().map(|write| write.bytes).sum();
         let undurable = self.undurable.map_or(0, |undurable| undurable.bytes);
-        let bytes = writing + undurable + self.checkpoint_bytes.unwrap_or(0);
-        Usage { bytes, queued_bytes: writing, limit_bytes: self.limit_bytes }
+        let written_bytes = undurable + self.checkpoint_bytes.unwrap_or(0);
+        Usage {
+            bytes: writing + written_bytes,
+            queued_bytes: writing,
+            written_bytes,
+            limit_bytes: self.limit_bytes,
+            memory_bytes: self.memory_bytes,
+        }
     }
 
     /// The number that the next write will have, counting from one.
@@ -147,6 +168,13 @@ impl Backlog {
         now >= since + self.interval / 2
     }
 
+    /// Has what is written wait no longer for its checkpoint.
+    pub(crate) fn make_checkpoint_due(&mut self) {
+        if let Some(undurable) = &mut self.undurable {
+            undurable.since = Duration::ZERO;
+        }
+    }
+
     /// Begins a checkpoint if one is due for the writes, or if `blocks_are_due`, and returns whether it
     /// did. It begins early if `replies_wait` for the room that it makes.
     pub(crate) fn begin_checkpoint(
@@ -190,20 +218,29 @@ impl Usage {
     /// Whether a reply of `bytes` may be verified. One that is larger than the whole limit may go
     /// alone.
     pub(crate) fn may_verify(self, bytes: usize) -> bool {
-        self.bytes + bytes <= self.limit_bytes || self.bytes == 0
+        let fits = |taken: usize, limit| taken + bytes <= limit || taken == 0;
+        fits(self.bytes, self.limit_bytes) && fits(self.unwritten_bytes(), self.memory_bytes)
+    }
+
+    fn unwritten_bytes(self) -> usize {
+        self.bytes - self.written_bytes
     }
 
     /// Whether replies of `bytes` more may be asked for.
     pub(crate) fn may_request(self, bytes: usize) -> bool {
         let slack = (self.limit_bytes / SLACK_DIVISOR).min(MAX_SLACK_BYTES);
-        self.bytes + bytes + slack <= self.limit_bytes && self.queued_bytes < MAX_QUEUED_BYTES
+        // Until it is verified a reply is a message, and those have half as much memory again.
+        let memory_bytes = self.memory_bytes.saturating_add(self.memory_bytes / 2);
+        self.bytes + bytes + slack <= self.limit_bytes
+            && self.unwritten_bytes() + bytes <= memory_bytes
+            && self.queued_bytes < MAX_QUEUED_BYTES
     }
 
     /// Whether there is more than one checkpoint being written and one gathering, which means that
     /// the disk or the processor is slower than the link.
     pub(crate) fn is_behind(self) -> bool {
         self.bytes > self.limit_bytes / CHECKPOINT_DIVISOR * 2
-            || self.queued_bytes >= MAX_QUEUED_BYTES
+            || self.queued_bytes >= MAX_QUEUED_BYTES.min(self.memory_bytes / 2)
     }
 }
 

@@ -17,6 +17,9 @@ use crate::task::Pivot;
 const WRITES_IN_LIMIT: usize = 12;
 const MAX_BYTES: usize = 16 << 20;
 
+/// The same for the limit on memory. With the least of that, a write is still large enough to bypass the page cache.
+const WRITES_IN_MEMORY: usize = 4;
+
 /// From this rate on, replies are gathered even for an idle store. Written one by one they would go through
 /// the page cache, and that alone would keep the writer busy.
 const FLOOD_BYTES_PER_SECOND: f64 = 200e6;
@@ -76,7 +79,10 @@ impl Outbox {
         self.flood_ends = (self.flood_ends.max(now) + at_flood_rate).min(now + TICK);
         open.bytes += bytes;
         open.proven.push(proven);
-        if open.bytes >= MAX_BYTES.min(backlog.limit_bytes() / WRITES_IN_LIMIT) {
+        let most_bytes = MAX_BYTES
+            .min(backlog.limit_bytes() / WRITES_IN_LIMIT)
+            .min(backlog.memory_bytes() / WRITES_IN_MEMORY);
+        if open.bytes >= most_bytes {
             self.close();
         }
     }

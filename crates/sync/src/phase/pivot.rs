@@ -90,6 +90,8 @@ pub(super) struct PivotInputs<'a> {
     pub may_advance: bool,
     /// About how long the download has to go.
     pub seconds_left: f64,
+    /// By how many roots it may stay behind, as far as the disk is concerned.
+    pub most_behind: u64,
     /// Present if the download is shared with fellow joiners.
     pub shared: Option<Download>,
     pub headers: &'a Headers,
@@ -208,7 +210,7 @@ impl PivotSelector {
         if inputs.may_advance
             && inputs.shared.is_none()
             && let Some(current) = inputs.pivot
-            && let Some(newer) = self.advance(current, stride, &candidates)
+            && let Some(newer) = self.advance(current, stride, inputs.most_behind, &candidates)
         {
             return Some(newer);
         }
@@ -275,7 +277,13 @@ impl PivotSelector {
     }
 
     /// The newer root to move to from a pivot that is still held, if it is time.
-    fn advance(&self, current: Pivot, stride: u64, candidates: &[Candidate]) -> Option<Pivot> {
+    fn advance(
+        &self,
+        current: Pivot,
+        stride: u64,
+        most_behind: u64,
+        candidates: &[Candidate],
+    ) -> Option<Pivot> {
         let at = candidates.iter().position(|candidate| candidate.pivot == current)?;
         let newest_with = |votes: f64, roots: u64| {
             let newest = candidates.iter().rfind(|it| it.is_young && it.votes >= votes)?.pivot;
@@ -283,7 +291,7 @@ impl PivotSelector {
         };
         let best = most_votes(candidates[at..].iter());
         newest_with(QUORUM_TO_ADVANCE * best, stride)
-            .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.max_lag))
+            .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.max_lag.min(most_behind)))
     }
 
     /// The roots that would be progress and that any of the `voters` holds, oldest first.
@@ -392,7 +400,7 @@ mod tests {
     fn the_pivot_advances_a_stride_at_a_time_and_waits_half_a_window_for_peers_that_lag() {
         let advance = |current, lagging_at| {
             let candidates = candidates(&[(34, 100..=115), (17, 100..=lagging_at)]);
-            selector().advance(pivot(current), 4, &candidates).map(|pivot| pivot.number)
+            selector().advance(pivot(current), 4, u64::MAX, &candidates).map(|pivot| pivot.number)
         };
         assert_eq!([112, 111].map(|current| advance(current, 115)), [None, Some(115)]);
         assert_eq!([111, 109].map(|current| advance(current, 113)), [None, Some(113)]);
@@ -405,7 +413,7 @@ mod tests {
         let candidate = |number, votes| Candidate { pivot: pivot(number), is_young: true, votes };
         let advance = |newest| {
             let candidates = [candidate(100, 51.0), candidate(newest, 34.0)];
-            PivotSelector::new(&network, FRESHNESS, 0).advance(pivot(100), 4, &candidates)
+            PivotSelector::new(&network, FRESHNESS, 0).advance(pivot(100), 4, u64::MAX, &candidates)
         };
         assert_eq!([115, 116].map(advance), [None, Some(pivot(116))]);
     }

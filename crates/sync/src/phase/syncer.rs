@@ -28,7 +28,7 @@ use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::{Config, RollForward};
 use crate::crowd::Lots;
 use crate::held::Held;
-use crate::jobs::{Backlog, Outbox, WaitingBlocks};
+use crate::jobs::{Backlog, Outbox, Reading, WaitingBlocks};
 use crate::peers::{Peer, Peers};
 use crate::requests::Scheduler;
 use crate::resume::Resume;
@@ -91,6 +91,7 @@ pub(crate) struct Syncer {
     /// Whether the files have been checked, which is all that serving by hash needs.
     serves_by_hash: bool,
     roller: Roller,
+    reading: Reading,
     /// The number of the last write of blocks that roll the store forward.
     last_roll_write: u64,
     fetcher: Fetcher,
@@ -149,6 +150,7 @@ impl Syncer {
                 held.position.progress().next_block.map(|it| it.number),
                 rolls,
             ),
+            reading: Reading::default(),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions: carried.submissions,
@@ -157,7 +159,8 @@ impl Syncer {
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,
             roll_time: config.checkpoint_interval / ROLL_TIME_DIVISOR,
-            backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
+            backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval)
+                .with_memory(config.unwritten_bytes),
             waiting_blocks: WaitingBlocks::new(
                 chain.blocks().clone(),
                 &saved_blocks,

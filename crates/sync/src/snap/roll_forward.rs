@@ -49,6 +49,8 @@ pub(crate) struct RollInputs<'a> {
     pub blocks: &'a Blocks,
     /// How many blocks from a given number on one write may have, while ranges wait for it.
     pub together: &'a dyn Fn(u64) -> u64,
+    /// How many blocks from a given number on would not have the writer wait for the disk.
+    pub read_from: &'a dyn Fn(u64) -> u64,
     /// The oldest block that peers still keep.
     pub oldest_block: u64,
     /// Whether a root has had half of its time in the window. Waiting any longer after the last root
@@ -115,6 +117,11 @@ impl Roller {
         self.began_at = None;
     }
 
+    /// The first block that the stored leaves may lack, once there has been a pivot.
+    pub(crate) fn next_block(&self) -> Option<u64> {
+        self.next_block
+    }
+
     /// A pivot before this number would have blocks fetched again.
     pub(crate) fn applied_to(&self) -> u64 {
         self.applied_to
@@ -177,7 +184,13 @@ impl Roller {
             let may_wait = !inputs.heal_waits && !is_expiring && now < progress_at + STALL;
             return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, inputs) };
         };
-        let most = if inputs.heal_waits { u64::MAX } else { (inputs.together)(first) };
+        let most = match inputs.heal_waits {
+            true => u64::MAX,
+            false => (inputs.together)(first).min((inputs.read_from)(first)),
+        };
+        if most == 0 {
+            return Roll::Fetch(first..end);
+        }
         let run = blocks.run(first, most.min(end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         self.next_block = Some(next_block);
@@ -248,6 +261,7 @@ mod tests {
                 pivot: 115,
                 blocks: &self.blocks,
                 together: &|_| 2,
+                read_from: &|_| u64::MAX,
                 oldest_block: self.oldest_block,
                 is_old: &|_| self.is_old,
                 first_offered: &|from| self.offered.clone().find(|number| *number >= from),

@@ -258,6 +258,7 @@ impl Process {
             (Thread::Pool, _) if !self.pool.is_empty() => match take(&mut self.pool) {
                 Job::Verify(verify) => self.access.verify(verify),
                 Job::Sketch(sketches) => self.access.sketch(sketches),
+                Job::ReadAhead(job) => self.access.read_ahead(job),
                 Job::HeaderLog(job) => self.access.use_header_log(job),
                 job => unreachable!("{job:?} has a thread of its own"),
             },
@@ -294,7 +295,15 @@ impl Process {
         (self.step_due, self.has_news) = (now.monotonic + self.engine.next_step_in(), true);
         for action in actions {
             match (action, &mut self.opening) {
-                (Action::Run(job @ (Job::Verify(_) | Job::Sketch(_) | Job::HeaderLog(_))), _) => {
+                (
+                    Action::Run(
+                        job @ (Job::Verify(_)
+                        | Job::Sketch(_)
+                        | Job::ReadAhead(_)
+                        | Job::HeaderLog(_)),
+                    ),
+                    _,
+                ) => {
                     self.pool.push(job);
                     threads.push(Thread::Pool);
                 }

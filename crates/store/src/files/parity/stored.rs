@@ -250,6 +250,10 @@ impl File for Protected {
         self.file.queue_append(parts, offset, cache)
     }
 
+    fn is_appending(&self) -> bool {
+        self.file.is_appending()
+    }
+
     fn allocate(&self, len: u64) -> io::Result<()> {
         self.file.allocate(len)
     }

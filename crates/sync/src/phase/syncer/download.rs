@@ -7,6 +7,7 @@ use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
 use crate::chain::Headers;
+use crate::jobs::ReadAhead;
 use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
 use crate::phase::unserved::{Candidates, Unserved};
@@ -40,6 +41,7 @@ impl Syncer {
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
+            most_behind: self.most_blocks_behind(),
             shared: self.shared_download(now),
             headers: &targets,
             peers,
@@ -93,6 +95,28 @@ impl Syncer {
         }
     }
 
+    /// Whether blocks are read ahead, and are applied to the download only after that.
+    fn reads_ahead(&self) -> bool {
+        self.held.is_cold_download
+            && self.roller.is_on()
+            && std::env::var_os("K_NO_AHEAD").is_none()
+    }
+
+    /// The next job that reads the pages of a block, if one is due.
+    pub(crate) fn next_to_read_ahead(&mut self, context: Context<'_>) -> Option<ReadAhead> {
+        let first = self.roller.next_block().filter(|_| self.reads_ahead())?;
+        self.reading.take(first, context.chain.blocks(), context.now)
+    }
+
+    pub(crate) fn on_read_ahead(&mut self, number: u64, now: Duration) {
+        self.reading.on_read(number, now);
+    }
+
+    /// How many blocks the disk can make up for quickly. The join ends by applying those that the pivot is behind.
+    fn most_blocks_behind(&self) -> u64 {
+        if self.reads_ahead() { self.reading.blocks_in(self.roll_time) } else { u64::MAX }
+    }
+
     pub(super) fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
@@ -140,6 +164,7 @@ impl Syncer {
 
     /// All blocks that a store which rolls forward still lacks, if it is about to be complete. It answers only once
     /// it has those after the pivot, and a peer that sits on one of them would add a second to the join.
+    /// A store whose disk needs long for each block wants them throughout, to start reading before the pivot moves.
     fn last_blocks(&self, rolling: Option<&Range<u64>>, peers: &Peers) -> Option<Range<u64>> {
         let pivot = self.snap.pivot().filter(|_| self.roller.is_on() && !self.snap.is_sharing())?;
         let lead_bytes = peers.total_rate() * BLOCKS_LEAD_SECONDS;
@@ -149,7 +174,7 @@ impl Syncer {
                 && rolling.is_none_or(Range::is_empty)
                 && self.snap.known_free_bytes().is_some_and(|bytes| bytes <= lead_bytes));
         let first = rolling.map_or(pivot.number.saturating_add(1), |numbers| numbers.start);
-        is_ending.then_some(first..u64::MAX)
+        (is_ending || self.most_blocks_behind() == 1).then_some(first..u64::MAX)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
@@ -189,7 +214,9 @@ impl Syncer {
                 && chain.can_check_block(number)
                 && servers.any(|server| server.holdings().has_block(number))
         };
+        let reads_ahead = self.reads_ahead();
         let roll = self.roller.advance(RollInputs {
+            read_from: &|first| if reads_ahead { self.reading.count_from(first) } else { u64::MAX },
             together: &|next| {
                 self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
             },

@@ -153,6 +153,10 @@ impl Syncer {
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
         let (write, pivot) = self.backlog.end_write(stored.durable);
+        // Its blocks may have waited for most of an interval already.
+        if write == self.last_roll_write {
+            self.backlog.make_checkpoint_due();
+        }
         self.snap.on_written(stored, write, pivot);
     }
 

@@ -1,0 +1,86 @@
+//! Filling the page cache with many parts of the log, a few reads at a time.
+//!
+//! Unlike [prefetching](super::prefetch) this waits for the device. So its queue stays short for everyone else.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::log::Log;
+use super::prefetch::ASKED_TOGETHER_BYTES;
+use super::record::Location;
+use super::system::File;
+
+/// TEMP
+pub(crate) fn knob(name: &str, usual: u64) -> u64 {
+    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
+}
+
+/// Some bytes of one file of the log.
+#[derive(Clone, Debug)]
+pub(crate) struct Extent {
+    file: u32,
+    bytes: Range<u64>,
+}
+
+impl Extent {
+    pub(crate) fn of(record: Location) -> Self {
+        Self { file: record.start.file, bytes: record.start.offset.into()..record.end() }
+    }
+
+    /// The bytes `at` these offsets from its start.
+    pub(crate) fn part(self, at: Range<usize>) -> Self {
+        let start = self.bytes.start;
+        Self { bytes: start + at.start as u64..start + at.end as u64, ..self }
+    }
+
+    /// The whole blocks of `block_bytes` that it lies in. Those are the same for its neighbours, which so take no read.
+    pub(crate) fn aligned(self, block_bytes: u64) -> Self {
+        let Range { start, end } = self.bytes;
+        Self { bytes: start - start % block_bytes..end.next_multiple_of(block_bytes), ..self }
+    }
+}
+
+impl Log {
+    /// Has the device read `extents`, roughly in their order, and waits for that. Those that lie at most `gap_bytes`
+    /// apart are read as one. `depth` says how many reads may be under way, and zero ends it.
+    pub(crate) fn fetch(&self, extents: Vec<Extent>, gap_bytes: u64, depth: impl Fn() -> usize) {
+        let mut under_way = VecDeque::<(Arc<dyn File>, u64)>::new();
+        let wait = |(file, last): (Arc<dyn File>, u64)| file.read_at(&mut [0], last).ok();
+        for Extent { file, bytes } in reads(extents, gap_bytes) {
+            while under_way.len() >= depth() {
+                let Some(oldest) = under_way.pop_front() else { return };
+                wait(oldest);
+            }
+            if let Some(file) = self.file(file) {
+                file.prefetch(bytes.clone());
+                under_way.push_back((file, bytes.end - 1));
+            }
+        }
+        for read in under_way {
+            wait(read);
+        }
+    }
+}
+
+/// The reads that cover `extents`, in the order of the first extent that each run has.
+fn reads(extents: Vec<Extent>, gap_bytes: u64) -> impl Iterator<Item = Extent> {
+    let mut extents = Vec::from_iter(extents.into_iter().enumerate());
+    extents.sort_unstable_by_key(|(_, it)| (it.file, it.bytes.start));
+    extents.dedup_by(|(next_place, next), (place, run)| {
+        let adjoins = run.file == next.file && run.bytes.end + gap_bytes >= next.bytes.start;
+        if adjoins {
+            run.bytes.end = run.bytes.end.max(next.bytes.end);
+            *place = (*place).min(*next_place);
+        }
+        adjoins
+    });
+    extents.sort_unstable_by_key(|(place, _)| *place);
+    extents.into_iter().flat_map(|(_, Extent { file, bytes })| {
+        let end = bytes.end;
+        let first = bytes.start - bytes.start % super::prefetch::BLOCK_BYTES;
+        let starts = (first..end).step_by(ASKED_TOGETHER_BYTES as usize);
+        starts
+            .map(move |start| Extent { file, bytes: start..end.min(start + ASKED_TOGETHER_BYTES) })
+    })
+}
