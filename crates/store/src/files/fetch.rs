@@ -5,16 +5,25 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use alloy_primitives::map::HashMap;
+use larkspur_trie::Span;
+use parking_lot::RwLock;
 
 use super::log::Log;
 use super::prefetch::ASKED_TOGETHER_BYTES;
-use super::record::Location;
+use super::record::{Location, LogPosition};
 use super::system::File;
 
 /// TEMP
 pub(crate) fn knob(name: &str, usual: u64) -> u64 {
     std::env::var(name).map_or(usual, |it| it.parse().unwrap())
 }
+
+/// The reads that all answers together have under way. That keeps an idle volume busy, and leaves over two
+/// thirds of it to a block.
+const ANSWERS_DEPTH: usize = 24;
 
 /// Some bytes of one file of the log.
 #[derive(Clone, Debug)]
@@ -34,14 +43,60 @@ impl Extent {
         Self { bytes: start + at.start as u64..start + at.end as u64, ..self }
     }
 
-    /// The whole blocks of `block_bytes` that it lies in. Those are the same for its neighbours, which so take no read.
-    pub(crate) fn aligned(self, block_bytes: u64) -> Self {
-        let Range { start, end } = self.bytes;
-        Self { bytes: start - start % block_bytes..end.next_multiple_of(block_bytes), ..self }
+    /// The same with all of the stripe that it starts in. Stripes are aligned, so its neighbours there take no more reads.
+    pub(crate) fn with_first_stripe(self, stripe_bytes: u64) -> Self {
+        let start = self.bytes.start - self.bytes.start % stripe_bytes;
+        Self { bytes: start..self.bytes.end.max(start + stripe_bytes), ..self }
+    }
+}
+
+/// The pages of which only some sections have been fetched for a block. Prefetching would read all the rest.
+#[derive(Default)]
+pub(crate) struct FetchedParts(RwLock<VecDeque<HashMap<LogPosition, Span>>>);
+
+impl FetchedParts {
+    /// A block is noted twice, and a few blocks may wait for their write.
+    const NOTES: usize = 8;
+
+    /// Notes for some bases the keys whose sections are cached.
+    pub(crate) fn note(&self, parts: impl Iterator<Item = (Location, Span)>) {
+        let parts = parts.map(|(base, keys)| (base.start, keys)).collect();
+        let mut notes = self.0.write();
+        notes.push_front(parts);
+        notes.truncate(Self::NOTES);
+    }
+
+    pub(crate) fn has(&self, base: Location, keys: &Span) -> bool {
+        let notes = self.0.read();
+        notes.iter().filter_map(|parts| parts.get(&base.start)).any(|noted| noted.encloses(keys))
+    }
+
+    pub(crate) fn forget_oldest(&self) {
+        self.0.write().pop_back();
     }
 }
 
 impl Log {
+    /// [Fetches](Self::fetch) `extents` with one answer's share of the [`ANSWERS_DEPTH`], until `go_on` returns false.
+    pub(crate) fn fetch_for_answer(
+        &self,
+        extents: Vec<Extent>,
+        gap_bytes: u64,
+        go_on: impl Fn() -> bool,
+    ) {
+        self.has_answered_cold.store(true, Relaxed);
+        self.cold_answers.fetch_add(1, Relaxed);
+        let all = knob("K_DEPTH", ANSWERS_DEPTH as u64) as usize;
+        let share = || all.div_ceil(self.cold_answers.load(Relaxed));
+        self.fetch(extents, gap_bytes, || if go_on() { share() } else { 0 });
+        self.cold_answers.fetch_sub(1, Relaxed);
+    }
+
+    /// Whether any answer has waited for the device since this was last called.
+    pub(crate) fn take_has_answered_cold(&self) -> bool {
+        self.has_answered_cold.swap(false, Relaxed) && knob("K_EVEN", 1) == 1
+    }
+
     /// Has the device read `extents`, roughly in their order, and waits for that. Those that lie at most `gap_bytes`
     /// apart are read as one. `depth` says how many reads may be under way, and zero ends it.
     pub(crate) fn fetch(&self, extents: Vec<Extent>, gap_bytes: u64, depth: impl Fn() -> usize) {

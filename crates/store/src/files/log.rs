@@ -9,12 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::deltas::HeldDeltas;
 use super::device::OnDevice;
+use super::fetch::FetchedParts;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
@@ -46,8 +47,11 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
-    /// See [`Self::note_read_in_parts`].
-    pub(super) read_in_parts: RwLock<Vec<BTreeSet<LogPosition>>>,
+    fetched_parts: FetchedParts,
+    /// How many answers wait for the device.
+    pub(super) cold_answers: AtomicUsize,
+    /// See [`Self::take_has_answered_cold`].
+    pub(super) has_answered_cold: AtomicBool,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -103,7 +107,9 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
-            read_in_parts: RwLock::default(),
+            fetched_parts: FetchedParts::default(),
+            cold_answers: AtomicUsize::new(0),
+            has_answered_cold: AtomicBool::new(false),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
@@ -121,6 +127,10 @@ impl Log {
 
     pub(crate) fn deltas(&self) -> &HeldDeltas {
         &self.deltas
+    }
+
+    pub(crate) fn fetched_parts(&self) -> &FetchedParts {
+        &self.fetched_parts
     }
 
     pub(crate) fn salt(&self) -> u64 {

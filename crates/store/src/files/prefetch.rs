@@ -10,16 +10,13 @@ use super::record::{self, Location, LogPosition, RecordKind};
 const SAMPLE_ONE_IN: usize = 15;
 
 /// Records that lie closer together than a block of the device are asked for as one.
-const BLOCK_BYTES: u64 = 4 << 10;
+pub(super) const BLOCK_BYTES: u64 = 4 << 10;
 
 /// The same where many records are read in order. A cloud volume reads this much in the time of one more I/O.
 pub(crate) const GAP_BYTES: u64 = 32 << 10;
 
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
 pub(super) const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
-
-/// The blocks whose pages are remembered as read in parts. The oldest has been applied by the time that it goes.
-const NOTED_BLOCKS: usize = 4;
 
 impl Log {
     /// Whether a sample of `records` is in memory.
@@ -37,20 +34,6 @@ impl Log {
         // The table at the start of a page is read so often that it outlasts the rest in the cache.
         let middle = record.end() - record.bytes().div_ceil(2);
         self.file(record.start.file).is_some_and(|file| !file.is_cached(middle))
-    }
-
-    /// Notes that the parts which a block needs of the pages with these `bases` are cached.
-    pub(crate) fn note_read_in_parts(&self, bases: impl Iterator<Item = Location>) {
-        let mut blocks = self.read_in_parts.write();
-        if blocks.len() == NOTED_BLOCKS {
-            blocks.remove(0);
-        }
-        blocks.push(bases.map(|base| base.start).collect());
-    }
-
-    /// Whether that has lately been done for `base`.
-    pub(crate) fn was_read_in_parts(&self, base: Location) -> bool {
-        self.read_in_parts.read().iter().any(|bases| bases.contains(&base.start))
     }
 
     /// How often a sample was [not in memory](Self::seems_cached).

@@ -205,7 +205,6 @@ impl RawPage {
     /// Asks the device for all of `pages` at once, unless they seem to be cached. A page that is then
     /// read in parts has taken one I/O, and not one for each part.
     pub(crate) fn prefetch(log: &Log, pages: impl Iterator<Item = Stored> + Clone) {
-        let pages = pages.filter(|stored| !log.was_read_in_parts(stored.base()));
         let records = pages.clone().flat_map(|stored| stored.records());
         // Asking whether a record is cached starts an I/O of its own, and takes as long as this.
         if pages.take(2).count() == 1 || !log.seems_cached(records.clone()) {

@@ -9,25 +9,28 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
+use alloy_primitives::map::HashSet;
 use larkspur_chain::BlockChanges;
 use larkspur_trie::{Path, Span, Tree};
 
 use super::Reader;
 use crate::files::{Extent, Location, knob};
 use crate::index::{Cell, Index, IndexedPage, Walk};
-use crate::pages::{OpenPage, Stored};
-
-/// The reads that one answer has under way. Blocks and clients wait behind these.
-const SERVING_DEPTH: usize = 24;
+use crate::pages::OpenPage;
 
 /// A scan reads through a gap of this size, which is usually a page that a block has written again elsewhere.
 const GAP_BYTES: u64 = 32 << 10;
 
-/// A block writes its deltas in the order of their keys. So those beside one are the next that a scan will need.
-const AROUND_DELTA_BYTES: u64 = 32 << 10;
+/// A block writes its pages and deltas in the order of their keys. So the asker's next requests often need records
+/// beside those of this one. A scan then reads the whole stripe of this size that they lie in.
+const STRIPE_BYTES: u64 = 128 << 10;
 
-/// A joiner asks for every code, in an order that is not that of the log.
-const AROUND_CODE_BYTES: u64 = 128 << 10;
+/// To find that out it looks at this many times its own pages, and at most at so many.
+const LOOKAHEAD_FACTOR: usize = 16;
+const MAX_LOOKAHEAD_PAGES: usize = 4096;
+
+/// A joiner asks for every code, in an order that is not quite that of the log. So code is always read in stripes.
+const CODE_STRIPE_BYTES: u64 = 64 << 10;
 
 /// The reads for a block that are under way beside a download's large write. They take about as much of the I/Os
 /// as that takes of the bytes.
@@ -41,6 +44,9 @@ const WHOLE_PAGE_BYTES: u64 = 10 << 10;
 
 /// A larger block is not read ahead. The page cache might not keep its pages, and the writer reads them on all cores.
 const MAX_BLOCK_PAGES: usize = 8192;
+
+/// So many blocks may have been read ahead and not applied. The page cache would not keep the pages of many more.
+pub const READ_AHEAD_BLOCKS: usize = 3;
 
 /// What a request for ranges is going to read.
 #[derive(Clone, Copy, Debug)]
@@ -57,18 +63,24 @@ impl Reader {
         let log = &self.shared.log;
         let pages = pages_of(&self.shared.index.read(), scans, bytes);
         // The first page is often the last of another request.
-        if log.seems_cached(pages.iter().rev().map(Stored::base)) {
+        if log.seems_cached(pages.iter().rev().map(|page| page.stored.base())) {
             return;
         }
-        let mut extents = Vec::with_capacity(2 * pages.len());
-        for page in pages {
-            extents.push(Extent::of(page.base()));
-            if let Some(delta) = page.delta().filter(|delta| !log.deltas().has(*delta)) {
-                extents.push(Extent::of(delta).aligned(knob("K_AROUND", AROUND_DELTA_BYTES)));
-            }
-        }
-        let depth = knob("K_DEPTH", SERVING_DEPTH as u64) as usize;
-        log.fetch(extents, knob("K_GAP", GAP_BYTES), || if go_on() { depth } else { 0 });
+        let stripe = knob("K_STRIPE", STRIPE_BYTES);
+        let stripe_of =
+            |record: Location| (record.start.file, u64::from(record.start.offset) / stripe);
+        let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
+        let later = pages_after(&self.shared.index.read(), &pages);
+        let wanted_later = HashSet::<_>::from_iter(later.iter().flat_map(unheld).map(stripe_of));
+        let extent = |record| match wanted_later.contains(&stripe_of(record)) {
+            true => Extent::of(record).with_first_stripe(stripe),
+            false => Extent::of(record),
+        };
+        log.fetch_for_answer(
+            pages.iter().flat_map(unheld).map(extent).collect(),
+            knob("K_GAP", GAP_BYTES),
+            go_on,
+        );
     }
 
     /// The same for the first `bytes` of the codes with these `hashes`.
@@ -80,10 +92,9 @@ impl Reader {
         let records = Vec::from_iter(records.take_while(|record| room.take(*record)));
         drop(index);
         if !log.seems_cached(records.iter().copied()) {
-            let around =
-                |record: &Location| Extent::of(*record).aligned(knob("K_CODE", AROUND_CODE_BYTES));
-            let extents = records.iter().map(around).collect();
-            log.fetch(extents, 0, || if go_on() { SERVING_DEPTH } else { 0 });
+            let stripe = knob("K_CODE", CODE_STRIPE_BYTES);
+            let extents = records.iter().map(|it| Extent::of(*it).with_first_stripe(stripe));
+            log.fetch_for_answer(extents.collect(), 0, go_on);
         }
     }
 
@@ -91,7 +102,8 @@ impl Reader {
     /// more of those pages.
     pub fn read_block_ahead(&self, block: &impl BlockChanges) {
         let log = &self.shared.log;
-        let Some(pages) = self.pages_changed_by(block) else { return };
+        let Some(mut pages) = self.pages_changed_by(block) else { return };
+        pages.retain(|(page, keys)| !log.fetched_parts().has(page.stored.base(), keys));
         if log.seems_cached(pages.iter().map(|(page, _)| page.stored.base())) {
             return;
         }
@@ -114,7 +126,7 @@ impl Reader {
             Extent::of(base).part(OpenPage::place_of(log, page, *span).unwrap_or(whole))
         });
         log.fetch(sections.collect(), 0, depth);
-        log.note_read_in_parts(pages.iter().map(|(page, _)| page.stored.base()));
+        log.fetched_parts().note(pages.iter().map(|(page, keys)| (page.stored.base(), *keys)));
     }
 
     /// Each stored page that `block` changes, with the span from its first changed key to its last. `None` if
@@ -172,12 +184,12 @@ fn page_with(index: &Index, tree: Tree, key: &B256) -> Option<IndexedPage> {
 }
 
 /// The pages for the first `bytes` of `scans`, in the order in which they are read.
-fn pages_of(index: &Index, scans: Scans<'_>, bytes: usize) -> Vec<Stored> {
+fn pages_of(index: &Index, scans: Scans<'_>, bytes: usize) -> Vec<IndexedPage> {
     // A page is about an eighth larger than its leaves.
     let mut room = Room(bytes.saturating_add(bytes / 8) as u64);
     let mut pages = Vec::new();
-    let mut add = |page: Stored| {
-        let has_room = room.take(page.base());
+    let mut add = |page: IndexedPage| {
+        let has_room = room.take(page.stored.base());
         if has_room {
             pages.push(page);
         }
@@ -187,13 +199,13 @@ fn pages_of(index: &Index, scans: Scans<'_>, bytes: usize) -> Vec<Stored> {
         Scans::Accounts(span, small_tree_bytes) => {
             let mut trees = index.trees(Tree::Storage(span.first)).peekable();
             scan(index, Tree::Accounts, span, |page| {
-                let has_room = add(page.stored);
+                let has_room = add(page);
                 let last = Tree::Storage(page.path.span().last.min(span.last));
-                while let Some((_, root)) = trees.next_if(|(tree, _)| *tree <= last) {
-                    if let Some(page) = root.stored()
-                        && page.base().bytes() <= small_tree_bytes
+                while let Some((tree, root)) = trees.next_if(|(tree, _)| *tree <= last) {
+                    if let Cell::Page { node, stored } = root
+                        && stored.base().bytes() <= small_tree_bytes
                     {
-                        add(page);
+                        add(IndexedPage { tree, path: Path::ROOT, node, stored });
                     }
                 }
                 has_room
@@ -201,7 +213,7 @@ fn pages_of(index: &Index, scans: Scans<'_>, bytes: usize) -> Vec<Stored> {
         }
         Scans::Storage(accounts, mut span) => {
             for account in accounts {
-                if !scan(index, Tree::Storage(*account), span, |page| add(page.stored)) {
+                if !scan(index, Tree::Storage(*account), span, &mut add) {
                     break;
                 }
                 span = Span::ALL;
@@ -209,6 +221,15 @@ fn pages_of(index: &Index, scans: Scans<'_>, bytes: usize) -> Vec<Stored> {
         }
     }
     pages
+}
+
+/// The pages that follow those of a request, which begin with accounts or else are all of storage.
+fn pages_after(index: &Index, pages: &[IndexedPage]) -> Vec<IndexedPage> {
+    let is_of_accounts = |page: &&IndexedPage| page.tree == Tree::Accounts;
+    let Some(last) = pages.iter().rfind(is_of_accounts).or(pages.last()) else { return Vec::new() };
+    let mut walk = Walk::starting_at(last.tree, *last.path.first_key());
+    walk.next_pages(index, 1);
+    walk.next_pages(index, (pages.len() * LOOKAHEAD_FACTOR).min(MAX_LOOKAHEAD_PAGES))
 }
 
 /// Shows `visit` the pages of `tree` that reach into `span`, while it returns true. Returns whether it always did.
@@ -222,35 +243,4 @@ fn scan(index: &Index, tree: Tree, span: Span, mut visit: impl FnMut(IndexedPage
         goes_on
     });
     goes_on
-}
-
-impl Reader {
-    /// TEMP
-    pub fn dump(&self) {
-        let index = self.shared.index.read();
-        Walk::all().advance(&index, |page| {
-            let b = page.stored.base();
-            let d = page
-                .stored
-                .delta()
-                .map_or((0, 0, 0), |d| (d.start.file, d.start.offset, d.bytes()));
-            let key = page.tree.account().unwrap_or(*page.path.first_key());
-            println!(
-                "{} {} {} {} {} {} {} {} {}",
-                u8::from(page.tree != Tree::Accounts),
-                u32::from_be_bytes(key[..4].try_into().unwrap()),
-                page.path.depth(),
-                b.start.file,
-                b.start.offset,
-                b.bytes(),
-                d.0,
-                d.1,
-                d.2
-            );
-            true
-        });
-        for b in index.codes().values() {
-            println!("2 0 0 {} {} {} 0 0 0", b.start.file, b.start.offset, b.bytes());
-        }
-    }
 }

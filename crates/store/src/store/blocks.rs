@@ -15,6 +15,7 @@ use super::pieces::Goal;
 use super::{Store, Written};
 use crate::error::require;
 use crate::position::{NextBlock, Step};
+use crate::read::READ_AHEAD_BLOCKS;
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
@@ -216,6 +217,12 @@ impl Store {
         check_form(blocks)?;
         let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
         self.cache_credit_bytes += (2 * accounts * self.writer.options().page_bytes) as i64;
+        // The download has brought more pages since these blocks were read ahead.
+        if self.is_cold_download() && blocks.len() <= READ_AHEAD_BLOCKS {
+            for block in blocks {
+                self.reader.read_block_ahead(block);
+            }
+        }
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
     }
 

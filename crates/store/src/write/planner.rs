@@ -101,6 +101,7 @@ impl<'a> Planner<'a> {
     /// they are read: a page cache that is short of room would drop what was fetched much earlier.
     pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
         let read = targets.iter().filter(|target| !needs_only_debts(self, target));
+        let read = read.filter(|target| !target.was_read_ahead(self.log));
         RawPage::prefetch(self.log, read.filter_map(Target::stored));
     }
 

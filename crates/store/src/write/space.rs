@@ -155,7 +155,10 @@ impl Space {
 
     /// The size at which the head is ended for writes in bulk. The device is idle while one file is ended and the next begun.
     pub(super) fn bulk_file_bytes(&self, options: &Options) -> u64 {
-        (self.live_bytes / BULK_FILES).min(MAX_FILE_BYTES).max(BULK_FILES * options.file_bytes)
+        // Under the size limit of a small store there is no room to compact a larger file.
+        let least_bytes = BULK_FILES * options.file_bytes;
+        let least_bytes = (self.live_bytes / 4).clamp(least_bytes / 2, least_bytes);
+        (self.live_bytes / BULK_FILES).min(MAX_FILE_BYTES).max(least_bytes)
     }
 
     /// Notes that the log now ends at `end`.

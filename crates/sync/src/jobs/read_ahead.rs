@@ -8,12 +8,9 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Reader, decode_block};
+use larkspur_store::{READ_AHEAD_BLOCKS, Reader, decode_block};
 
 use crate::chain::Blocks;
-
-/// So many blocks may have been read and not applied. The page cache would not keep the pages of many more.
-const MAX_AHEAD: u64 = 3;
 
 /// A block whose pages are to be read.
 #[derive(Debug)]
@@ -48,7 +45,7 @@ impl Reading {
         let first_here =
             blocks.first_within(first..=u64::MAX).filter(|_| self.current.is_none())?;
         let number = first_here.max(self.next);
-        if number - first_here >= MAX_AHEAD {
+        if number - first_here >= READ_AHEAD_BLOCKS as u64 {
             return None;
         }
         let (header, block) = blocks.run(number, 1, 0).pop()?;

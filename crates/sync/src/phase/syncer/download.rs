@@ -182,7 +182,9 @@ impl Syncer {
         let Some(pivot) = self.snap.pivot().filter(|_| self.roller.is_on()) else { return false };
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
-        let roll_bytes = context.peers.total_rate() * self.roller.last_time().as_secs_f64();
+        // One that waits for the disk's reads would only leave those until later.
+        let roll_time = if self.reads_ahead() { Duration::ZERO } else { self.roller.last_time() };
+        let roll_bytes = context.peers.total_rate() * roll_time.as_secs_f64();
         let is_old = context.chain.headers().is_old(pivot.number);
         self.roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
