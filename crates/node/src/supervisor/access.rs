@@ -114,6 +114,9 @@ impl Access {
         let recent = state.recent_pieces.clone();
         drop(state);
         let Some(reader) = reader else { return Response::refusal(request).into() };
+        let heard = chain.heard_head().map_or(0, |head| head.number);
+        let applied = reader.latest().map_or(u64::MAX, |(header, _)| header.number);
+        reader.set_is_behind(heard.saturating_sub(applied) > 1);
         let answer = if is_ready { answer_within } else { answer_while_joining };
         answer(&reader, &recent, request, encoding, time).unwrap_or_else(|error| {
             self.read_failed(&error);

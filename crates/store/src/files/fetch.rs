@@ -5,25 +5,19 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use alloy_primitives::map::HashMap;
 use larkspur_trie::Span;
 use parking_lot::RwLock;
 
 use super::log::Log;
-use super::prefetch::ASKED_TOGETHER_BYTES;
+use super::prefetch::{ASKED_TOGETHER_BYTES, BLOCK_BYTES};
 use super::record::{Location, LogPosition};
 use super::system::File;
 
-/// TEMP
-pub(crate) fn knob(name: &str, usual: u64) -> u64 {
-    std::env::var(name).map_or(usual, |it| it.parse().unwrap())
-}
-
-/// The reads that all answers together have under way. That keeps an idle volume busy, and leaves over two
-/// thirds of it to a block.
-const ANSWERS_DEPTH: usize = 24;
+/// The reads that all answers together have under way. A block has about twice as many.
+const ANSWERS_DEPTH: usize = 32;
 
 /// Some bytes of one file of the log.
 #[derive(Clone, Debug)]
@@ -47,6 +41,45 @@ impl Extent {
     pub(crate) fn with_first_stripe(self, stripe_bytes: u64) -> Self {
         let start = self.bytes.start - self.bytes.start % stripe_bytes;
         Self { bytes: start..self.bytes.end.max(start + stripe_bytes), ..self }
+    }
+}
+
+/// The answers to peers that wait for the device, and their share of it.
+#[derive(Default)]
+pub(crate) struct Answers {
+    waiting: AtomicUsize,
+    has_waited: AtomicBool,
+    is_behind: AtomicBool,
+}
+
+impl Answers {
+    /// [Fetches](Log::fetch) `extents` for one of them, until `go_on` returns false.
+    pub(crate) fn fetch(
+        &self,
+        log: &Log,
+        extents: Vec<Extent>,
+        gap_bytes: u64,
+        go_on: impl Fn() -> bool,
+    ) {
+        self.has_waited.store(true, Relaxed);
+        self.waiting.fetch_add(1, Relaxed);
+        log.fetch(extents, gap_bytes, || if go_on() { self.depth() } else { 0 });
+        self.waiting.fetch_sub(1, Relaxed);
+    }
+
+    fn depth(&self) -> usize {
+        let all = if self.is_behind.load(Relaxed) { 1 } else { ANSWERS_DEPTH };
+        all.div_ceil(self.waiting.load(Relaxed))
+    }
+
+    /// See [`Reader::set_is_behind`](crate::Reader::set_is_behind).
+    pub(crate) fn set_is_behind(&self, is_behind: bool) {
+        self.is_behind.store(is_behind, Relaxed);
+    }
+
+    /// Whether any has waited for the device since this was last called.
+    pub(crate) fn take_has_waited(&self) -> bool {
+        self.has_waited.swap(false, Relaxed)
     }
 }
 
@@ -77,26 +110,6 @@ impl FetchedParts {
 }
 
 impl Log {
-    /// [Fetches](Self::fetch) `extents` with one answer's share of the [`ANSWERS_DEPTH`], until `go_on` returns false.
-    pub(crate) fn fetch_for_answer(
-        &self,
-        extents: Vec<Extent>,
-        gap_bytes: u64,
-        go_on: impl Fn() -> bool,
-    ) {
-        self.has_answered_cold.store(true, Relaxed);
-        self.cold_answers.fetch_add(1, Relaxed);
-        let all = knob("K_DEPTH", ANSWERS_DEPTH as u64) as usize;
-        let share = || all.div_ceil(self.cold_answers.load(Relaxed));
-        self.fetch(extents, gap_bytes, || if go_on() { share() } else { 0 });
-        self.cold_answers.fetch_sub(1, Relaxed);
-    }
-
-    /// Whether any answer has waited for the device since this was last called.
-    pub(crate) fn take_has_answered_cold(&self) -> bool {
-        self.has_answered_cold.swap(false, Relaxed) && knob("K_EVEN", 1) == 1
-    }
-
     /// Has the device read `extents`, roughly in their order, and waits for that. Those that lie at most `gap_bytes`
     /// apart are read as one. `depth` says how many reads may be under way, and zero ends it.
     pub(crate) fn fetch(&self, extents: Vec<Extent>, gap_bytes: u64, depth: impl Fn() -> usize) {
@@ -133,7 +146,7 @@ fn reads(extents: Vec<Extent>, gap_bytes: u64) -> impl Iterator<Item = Extent> {
     extents.sort_unstable_by_key(|(place, _)| *place);
     extents.into_iter().flat_map(|(_, Extent { file, bytes })| {
         let end = bytes.end;
-        let first = bytes.start - bytes.start % super::prefetch::BLOCK_BYTES;
+        let first = bytes.start - bytes.start % BLOCK_BYTES;
         let starts = (first..end).step_by(ASKED_TOGETHER_BYTES as usize);
         starts
             .map(move |start| Extent { file, bytes: start..end.min(start + ASKED_TOGETHER_BYTES) })

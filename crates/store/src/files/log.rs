@@ -9,13 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::deltas::HeldDeltas;
 use super::device::OnDevice;
-use super::fetch::FetchedParts;
+use super::fetch::{Answers, FetchedParts};
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
@@ -48,10 +48,7 @@ pub(crate) struct Log {
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
     fetched_parts: FetchedParts,
-    /// How many answers wait for the device.
-    pub(super) cold_answers: AtomicUsize,
-    /// See [`Self::take_has_answered_cold`].
-    pub(super) has_answered_cold: AtomicBool,
+    answers: Answers,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -108,8 +105,7 @@ impl Log {
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
             fetched_parts: FetchedParts::default(),
-            cold_answers: AtomicUsize::new(0),
-            has_answered_cold: AtomicBool::new(false),
+            answers: Answers::default(),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
@@ -131,6 +127,10 @@ impl Log {
 
     pub(crate) fn fetched_parts(&self) -> &FetchedParts {
         &self.fetched_parts
+    }
+
+    pub(crate) fn answers(&self) -> &Answers {
+        &self.answers
     }
 
     pub(crate) fn salt(&self) -> u64 {

@@ -35,7 +35,7 @@ mod system;
 pub use self::buffers::mapped_buffer_bytes;
 pub(crate) use self::deltas::HeldDeltas;
 pub(crate) use self::device::{OnDevice, restore};
-pub(crate) use self::fetch::{Extent, knob};
+pub(crate) use self::fetch::Extent;
 pub(crate) use self::folder::{Folder, Name};
 pub(crate) use self::frozen::Frozen;
 pub use self::header::FORMAT;

@@ -6,15 +6,13 @@
 //!
 //! All of this only fills the page cache. It reports no error, and every record is checked when it is used.
 
-use std::ops::Range;
-
 use alloy_primitives::B256;
 use alloy_primitives::map::HashSet;
 use larkspur_chain::BlockChanges;
 use larkspur_trie::{Path, Span, Tree};
 
 use super::Reader;
-use crate::files::{Extent, Location, knob};
+use crate::files::{Extent, Location};
 use crate::index::{Cell, Index, IndexedPage, Walk};
 use crate::pages::OpenPage;
 
@@ -58,6 +56,11 @@ pub enum Scans<'a> {
 }
 
 impl Reader {
+    /// Says whether a block is waiting for the one before it. Answers then leave the device to those.
+    pub fn set_is_behind(&self, is_behind: bool) {
+        self.shared.log.answers().set_is_behind(is_behind);
+    }
+
     /// Waits until the pages for the first `bytes` of `scans` are cached, or until `go_on` returns false.
     pub fn read_scans_ahead(&self, scans: Scans<'_>, bytes: usize, go_on: impl Fn() -> bool) {
         let log = &self.shared.log;
@@ -66,19 +69,19 @@ impl Reader {
         if log.seems_cached(pages.iter().rev().map(|page| page.stored.base())) {
             return;
         }
-        let stripe = knob("K_STRIPE", STRIPE_BYTES);
         let stripe_of =
-            |record: Location| (record.start.file, u64::from(record.start.offset) / stripe);
+            |record: Location| (record.start.file, u64::from(record.start.offset) / STRIPE_BYTES);
         let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
         let later = pages_after(&self.shared.index.read(), &pages);
         let wanted_later = HashSet::<_>::from_iter(later.iter().flat_map(unheld).map(stripe_of));
         let extent = |record| match wanted_later.contains(&stripe_of(record)) {
-            true => Extent::of(record).with_first_stripe(stripe),
+            true => Extent::of(record).with_first_stripe(STRIPE_BYTES),
             false => Extent::of(record),
         };
-        log.fetch_for_answer(
+        log.answers().fetch(
+            log,
             pages.iter().flat_map(unheld).map(extent).collect(),
-            knob("K_GAP", GAP_BYTES),
+            GAP_BYTES,
             go_on,
         );
     }
@@ -92,9 +95,9 @@ impl Reader {
         let records = Vec::from_iter(records.take_while(|record| room.take(*record)));
         drop(index);
         if !log.seems_cached(records.iter().copied()) {
-            let stripe = knob("K_CODE", CODE_STRIPE_BYTES);
-            let extents = records.iter().map(|it| Extent::of(*it).with_first_stripe(stripe));
-            log.fetch_for_answer(extents.collect(), 0, go_on);
+            let extents =
+                records.iter().map(|it| Extent::of(*it).with_first_stripe(CODE_STRIPE_BYTES));
+            log.answers().fetch(log, extents.collect(), 0, go_on);
         }
     }
 
@@ -107,10 +110,8 @@ impl Reader {
         if log.seems_cached(pages.iter().map(|(page, _)| page.stored.base())) {
             return;
         }
-        let beside = knob("K_BESIDE", DEPTH_BESIDE_WRITES as u64) as usize;
-        let depth = || if log.is_appending() { beside } else { DEPTH_ALONE };
-        let whole = knob("K_WHOLE", WHOLE_PAGE_BYTES);
-        let is_large = |page: &IndexedPage| page.stored.base().bytes() > whole;
+        let depth = || if log.is_appending() { DEPTH_BESIDE_WRITES } else { DEPTH_ALONE };
+        let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
         for (page, _) in &pages {
             let base = Extent::of(page.stored.base());
@@ -122,7 +123,7 @@ impl Reader {
 
         let sections = pages.iter().filter(|(page, _)| is_large(page)).map(|(page, span)| {
             let base = page.stored.base();
-            let whole: Range<usize> = 0..base.bytes() as usize;
+            let whole = 0..base.bytes() as usize;
             Extent::of(base).part(OpenPage::place_of(log, page, *span).unwrap_or(whole))
         });
         log.fetch(sections.collect(), 0, depth);

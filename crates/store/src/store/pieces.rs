@@ -220,7 +220,6 @@ impl Store {
         self.is_cold_download()
             && self.cache_credit_bytes < 0
             && self.maintenance.is_bulk(&self.writer)
-            && crate::files::knob("K_QUEUE", 1) == 1
     }
 
     fn leaves_no_debt(&self, changes: &Changes) -> bool {

@@ -34,6 +34,7 @@ mod patches;
 mod pieces;
 mod pinned;
 mod proposals;
+mod reading_ahead;
 mod recovery;
 mod released;
 mod returning_sectors;

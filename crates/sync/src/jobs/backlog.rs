@@ -273,6 +273,17 @@ mod tests {
     }
 
     #[test]
+    fn what_is_written_counts_against_the_limit_and_not_against_the_memory() {
+        let mut backlog = Backlog::new(1200, 2 * SECOND).with_memory(200);
+        backlog.begin_write(200, None, Duration::ZERO);
+        assert!(!backlog.usage().may_verify(1));
+        assert!(!backlog.usage().may_request(101) && backlog.usage().may_request(100));
+        backlog.end_write(false);
+        assert!(backlog.usage().may_request(300) && backlog.usage().may_verify(1000));
+        assert!(!backlog.usage().may_verify(1001) && !backlog.usage().plus(1).may_verify(200));
+    }
+
+    #[test]
     fn a_small_write_gets_its_checkpoint_after_half_the_interval_and_never_two_at_once() {
         let mut backlog = Backlog::new(1200, 2 * SECOND);
         let write = |backlog: &mut Backlog, now| {

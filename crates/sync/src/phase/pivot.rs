@@ -408,6 +408,13 @@ mod tests {
     }
 
     #[test]
+    fn peers_that_lag_do_not_hold_the_pivot_back_by_more_than_the_disk_can_make_up_for() {
+        let advance = |groups: &[_]| selector().advance(pivot(114), 4, 1, &candidates(groups));
+        assert_eq!(advance(&[(34, 100..=115), (17, 100..=114)]), Some(pivot(115)));
+        assert_eq!(advance(&[(34, 100..=114), (17, 100..=115)]), None);
+    }
+
+    #[test]
     fn in_a_long_window_peers_that_lag_hold_the_pivot_back_by_only_sixteen_roots() {
         let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 128").unwrap();
         let candidate = |number, votes| Candidate { pivot: pivot(number), is_young: true, votes };

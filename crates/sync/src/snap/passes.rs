@@ -59,6 +59,11 @@ impl SnapSync {
             .map(|healed| self.write_healed(healed, backlog))
     }
 
+    /// Leaves what has been downloaded before this pivot to the pass over everything.
+    pub(crate) fn skip_early_heal(&mut self) {
+        self.has_stale = false;
+    }
+
     /// The widest pass that there is reason for now.
     ///
     /// The download counts as done when the accounts are in and large trees have at most

@@ -113,6 +113,8 @@ pub(crate) struct Joiner {
     pub disk_stalled: bool,
     /// While this is set, jobs that read the store for a heal are put here and not run.
     pub held_sketches: Option<Vec<Job>>,
+    /// The same for jobs that read the pages of a block.
+    pub held_reads: Option<Vec<Job>>,
     /// While this is set, all that it sends is put here, for the test to carry.
     pub sent: Option<Vec<(PeerId, Raw)>>,
     /// How many answers its link carries in a turn.
@@ -156,6 +158,7 @@ impl Joiner {
             ready: None,
             disk_stalled: false,
             held_sketches: None,
+            held_reads: None,
             sent: None,
             answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
@@ -166,7 +169,11 @@ impl Joiner {
             options: options(),
             validators: None,
             store: None,
-            disk: SimFs::default(),
+            disk: if std::env::var_os("TEMP_COLD").is_some() {
+                SimFs::cold()
+            } else {
+                SimFs::default()
+            },
         };
         joiner.crash();
         joiner
@@ -499,6 +506,9 @@ impl Joiner {
             }
             Action::Run(job @ Job::Sketch(_)) if self.held_sketches.is_some() => {
                 self.held_sketches.get_or_insert_default().push(job)
+            }
+            Action::Run(job @ Job::ReadAhead(_)) if self.held_reads.is_some() => {
+                self.held_reads.get_or_insert_default().push(job)
             }
             Action::Send(peer, raw) if self.sent.is_some() => {
                 self.sent.get_or_insert_default().push((peer, raw))

@@ -34,6 +34,8 @@ pub(crate) struct Faults {
     pub failing_reads: Range<u64>,
     /// Which of those succeed all the same, by their number and the size of their file.
     pub is_spared: Option<fn(u64, usize) -> bool>,
+    /// See [`SimFs::watch_prefetches`](crate::SimFs::watch_prefetches).
+    pub prefetches: Option<crate::Prefetches>,
 }
 
 /// Whether a call takes effect, and whether it then says so.

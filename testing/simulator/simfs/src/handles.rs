@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rustix::io::Errno;
 
+use crate::Prefetches;
 use crate::contents::{Contents, SectorHarm, Survives, touches};
 use crate::disk::{Disk, Node};
 use crate::faults::{Call, Fate, Faults};
@@ -111,6 +112,18 @@ impl SimFs {
         let mut disk = Disk::default();
         disk.is_cold = true;
         Self::with_disk(disk)
+    }
+
+    /// Makes it [cold](Self::cold) from now on.
+    pub fn make_cold(&self) {
+        self.0.lock().disk.is_cold = true;
+    }
+
+    /// Runs `work`, and returns what that has prefetched, and how many of its reads that has not covered.
+    pub fn watch_prefetches(&self, work: impl FnOnce()) -> Prefetches {
+        self.0.lock().faults.prefetches = Some(Prefetches::default());
+        work();
+        self.0.lock().faults.prefetches.take().expect("it was set above")
     }
 
     fn with_disk(disk: Disk) -> Self {
@@ -490,6 +503,9 @@ impl SimFile {
         }
         self.fs.call(Call::Read, |State { disk, faults, traffic, .. }| {
             faults.reads += 1;
+            if let Some(prefetches) = &mut faults.prefetches {
+                prefetches.on_read(self.file, offset..offset + buffer.len() as u64);
+            }
             traffic.read_bytes += buffer.len() as u64;
             let number = faults.reads - 1;
             let file_bytes = disk.contents(self.file).bytes().len();
@@ -543,6 +559,12 @@ impl File for SimFile {
 
     fn is_cached(&self, _offset: u64) -> bool {
         !self.fs.0.lock().disk.is_cold
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        if let Some(prefetches) = &mut self.fs.0.lock().faults.prefetches {
+            prefetches.on_prefetch(self.file, bytes);
+        }
     }
 
     fn drop_cache(&self) -> io::Result<()> {

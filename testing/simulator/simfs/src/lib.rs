@@ -10,10 +10,12 @@ mod disk;
 mod faults;
 mod handles;
 mod layout;
+mod prefetches;
 #[cfg(test)]
 mod tests;
 
 pub use contents::{SectorHarm, Survives};
 pub use handles::{SimFs, Traffic};
 pub use layout::{Holds, Record, StoreFile};
+pub use prefetches::Prefetches;
 pub use rustix::io::Errno;

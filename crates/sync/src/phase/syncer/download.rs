@@ -68,6 +68,10 @@ impl Syncer {
             skipped = self.make_up_skipped_blocks(context);
             self.roll_late_ranges(context);
         }
+        // It would keep the pivot, and leave the join to end with the slow blocks of those seconds.
+        if self.most_blocks_behind() == 1 {
+            self.snap.skip_early_heal();
+        }
         let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write, now);
@@ -97,9 +101,7 @@ impl Syncer {
 
     /// Whether blocks are read ahead, and are applied to the download only after that.
     fn reads_ahead(&self) -> bool {
-        self.held.is_cold_download
-            && self.roller.is_on()
-            && std::env::var_os("K_NO_AHEAD").is_none()
+        self.held.is_cold_download && self.roller.is_on()
     }
 
     /// The next job that reads the pages of a block, if one is due.

@@ -1,0 +1,78 @@
+//! A download that is larger than the page cache has the pages of each block read before it applies that block.
+
+use larkspur_sync::{Event, Job};
+use larkspur_trie::Tree;
+use larkspur_wire::Encoding;
+
+use crate::chain::{Chain, Contents, hashed};
+use crate::joiner::{Joiner, TURN};
+
+/// A slow download that has a third of its accounts, and whose reads ahead the test runs.
+fn cold_download() -> (Chain, Joiner) {
+    let mut chain = Chain::with(|state| {
+        state.extend((1_000..13_000).map(|number| (hashed(number), Contents::default())));
+    });
+    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.disk.make_cold();
+    joiner.answers_per_turn = 1;
+    joiner.held_reads = Some(Vec::new());
+    joiner.run(&chain, |_| true, |it| it.store().is_cold_download());
+    joiner.run_for(&chain, TURN * 60, |_| true);
+    (chain, joiner)
+}
+
+fn add_block(chain: &mut Chain) {
+    chain.change_every(100);
+    chain.window = 0..=chain.head().number;
+}
+
+fn next_block(joiner: &Joiner) -> u64 {
+    joiner.store().position().progress().next_block.unwrap().number
+}
+
+fn finish_read(joiner: &mut Joiner) {
+    let Some(Job::ReadAhead(job)) = joiner.held_reads.as_mut().unwrap().pop() else {
+        panic!("no block is being read")
+    };
+    joiner.handle(Event::ReadAhead(job.run(&joiner.store().reader())));
+}
+
+#[test]
+fn a_cold_download_goes_on_while_a_block_is_read_and_then_rolls_to_each_root() {
+    let (mut chain, mut joiner) = cold_download();
+    for number in 1..=2 {
+        add_block(&mut chain);
+        let accounts = joiner.stored(Tree::Accounts);
+        joiner.run_for(&chain, TURN * 40, |_| true);
+        assert!(joiner.stored(Tree::Accounts) > accounts);
+        assert_eq!(next_block(&joiner), number);
+        finish_read(&mut joiner);
+        joiner.run_for(&chain, TURN * 2, |_| true);
+        assert_eq!(next_block(&joiner), number + 1);
+    }
+    joiner.finish(&chain);
+    assert_eq!(joiner.engine.report().heal.bytes, 0);
+}
+
+#[test]
+fn a_block_that_is_rolled_onto_a_cold_download_outlasts_a_power_cut_at_once() {
+    let (mut chain, mut joiner) = cold_download();
+    add_block(&mut chain);
+    joiner.run_for(&chain, TURN * 40, |_| true);
+    finish_read(&mut joiner);
+    joiner.run(&chain, |_| true, |joiner| next_block(joiner) == 2);
+    joiner.crash();
+    assert_eq!(next_block(&joiner), 2);
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_read_ahead_that_never_ends_does_not_keep_a_join_from_ending() {
+    let (mut chain, mut joiner) = cold_download();
+    for _ in 0..5 {
+        add_block(&mut chain);
+        joiner.run_for(&chain, TURN * 5, |_| true);
+    }
+    joiner.finish(&chain);
+}
