@@ -84,7 +84,7 @@ fn downloaded(disk: &SimFs, source: &Store) -> Store {
         view.cursor().scan(tree, &B256::ZERO, push).unwrap();
         leaves
     };
-    let mut store = disk.open_store(Options::default()).unwrap();
+    let mut store = disk.open_store(Options { delta_bytes: 0, ..Options::default() }).unwrap();
     let accounts = leaves(Tree::Accounts);
     let proven = verify_accounts(source.root(), Span::ALL, &accounts, &[], Leaves::default(), &[]);
     store.write(&proven.unwrap()).unwrap();

@@ -7,7 +7,7 @@ use larkspur_wire::Encoding;
 use crate::chain::{Chain, Contents, hashed};
 use crate::joiner::{Joiner, TURN};
 
-/// A slow download that has a third of its accounts, and whose reads ahead the test runs.
+/// A slow download that has just begun, and whose reads ahead the test runs.
 fn cold_download() -> (Chain, Joiner) {
     let mut chain = Chain::with(|state| {
         state.extend((1_000..13_000).map(|number| (hashed(number), Contents::default())));
@@ -18,7 +18,7 @@ fn cold_download() -> (Chain, Joiner) {
     joiner.answers_per_turn = 1;
     joiner.held_reads = Some(Vec::new());
     joiner.run(&chain, |_| true, |it| it.store().is_cold_download());
-    joiner.run_for(&chain, TURN * 60, |_| true);
+    joiner.run_for(&chain, TURN * 10, |_| true);
     (chain, joiner)
 }
 
@@ -51,8 +51,9 @@ fn a_cold_download_goes_on_while_a_block_is_read_and_then_rolls_to_each_root() {
         joiner.run_for(&chain, TURN * 2, |_| true);
         assert_eq!(next_block(&joiner), number + 1);
     }
+    joiner.answers_per_turn = usize::MAX;
     joiner.finish(&chain);
-    assert_eq!(joiner.engine.report().heal.bytes, 0);
+    assert_eq!(joiner.engine.report().progress.heal_bytes, 0);
 }
 
 #[test]
