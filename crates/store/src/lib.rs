@@ -73,7 +73,7 @@ pub use packed::{Packed, PackedRange};
 pub use pages::{InlineSlots, Scanned};
 pub use position::{NextBlock, Position, Progress};
 pub use proof_log::{EarlierPivot, Proofs};
-pub use read::{Cursor, OldBlocks, READ_AHEAD_BLOCKS, Reach, Reader, Scans, Sizes, Sources, View};
+pub use read::{Cursor, OldBlocks, PartsRead, Reach, Reader, Scans, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
 pub use scrub::ParityCheck;
 pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};

@@ -286,7 +286,7 @@ impl Engine {
                 self.rebuilder.on_outlines(id, outlines);
             }
             (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
-            (Event::ReadAhead(number), Some(syncer)) => syncer.on_read_ahead(number, now),
+            (Event::ReadAhead(read), Some(syncer)) => syncer.on_read_ahead(read, now),
             (Event::Written(written), Some(syncer)) => {
                 syncer.on_written(written, now);
                 if let Some(base) = syncer.base() {

@@ -10,8 +10,8 @@ use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::chain::Voting;
 use crate::jobs::{
-    Checkpoint, HeaderLogJob, LoggedHeaders, ReadAhead, ReadSketches, Sketches, Verified, Verify,
-    Write, WriteResult,
+    BlockRead, Checkpoint, HeaderLogJob, LoggedHeaders, ReadAhead, ReadSketches, Sketches,
+    Verified, Verify, Write, WriteResult,
 };
 use crate::peers::Connection;
 use crate::phase::{Ready, Submission};
@@ -67,8 +67,8 @@ pub enum Event {
     Verified(Verified),
     /// A [`Job::Sketch`] is done.
     Sketched(Sketches),
-    /// The [`Job::ReadAhead`] for the block with this number is done.
-    ReadAhead(u64),
+    /// The [`Job::ReadAhead`] is done.
+    ReadAhead(BlockRead),
     /// The [`Job::HeaderLog`] is done.
     HeadersLogged(LoggedHeaders),
     /// The oldest [`Job::Write`] is done.

@@ -54,8 +54,8 @@ pub use config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;
 pub use event::{Action, Event, Job, Offence};
 pub use jobs::{
-    Checkpoint, HeaderLogJob, LoggedHeaders, ReadAhead, ReadSketches, Sketches, Verified, Verify,
-    Write, WriteResult,
+    BlockRead, Checkpoint, HeaderLogJob, LoggedHeaders, ReadAhead, ReadSketches, Sketches,
+    Verified, Verify, Write, WriteResult,
 };
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;

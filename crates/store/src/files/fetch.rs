@@ -7,17 +7,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use alloy_primitives::map::HashMap;
-use larkspur_trie::Span;
-use parking_lot::RwLock;
-
 use super::log::Log;
 use super::prefetch::{ASKED_TOGETHER_BYTES, BLOCK_BYTES};
-use super::record::{Location, LogPosition};
+use super::record::Location;
 use super::system::File;
 
 /// The reads that all answers together have under way. A block has about twice as many.
 const ANSWERS_DEPTH: usize = 32;
+
+/// The same while the node is behind. Following may need three quarters of a volume.
+const ANSWERS_DEPTH_BEHIND: usize = 12;
 
 /// Some bytes of one file of the log.
 #[derive(Clone, Debug)]
@@ -68,7 +67,7 @@ impl Answers {
     }
 
     fn depth(&self) -> usize {
-        let all = if self.is_behind.load(Relaxed) { 1 } else { ANSWERS_DEPTH };
+        let all = if self.is_behind.load(Relaxed) { ANSWERS_DEPTH_BEHIND } else { ANSWERS_DEPTH };
         all.div_ceil(self.waiting.load(Relaxed))
     }
 
@@ -80,32 +79,6 @@ impl Answers {
     /// Whether any has waited for the device since this was last called.
     pub(crate) fn take_has_waited(&self) -> bool {
         self.has_waited.swap(false, Relaxed)
-    }
-}
-
-/// The pages of which only some sections have been fetched for a block. Prefetching would read all the rest.
-#[derive(Default)]
-pub(crate) struct FetchedParts(RwLock<VecDeque<HashMap<LogPosition, Span>>>);
-
-impl FetchedParts {
-    /// A block is noted twice, and a few blocks may wait for their write.
-    const NOTES: usize = 8;
-
-    /// Notes for some bases the keys whose sections are cached.
-    pub(crate) fn note(&self, parts: impl Iterator<Item = (Location, Span)>) {
-        let parts = parts.map(|(base, keys)| (base.start, keys)).collect();
-        let mut notes = self.0.write();
-        notes.push_front(parts);
-        notes.truncate(Self::NOTES);
-    }
-
-    pub(crate) fn has(&self, base: Location, keys: &Span) -> bool {
-        let notes = self.0.read();
-        notes.iter().filter_map(|parts| parts.get(&base.start)).any(|noted| noted.encloses(keys))
-    }
-
-    pub(crate) fn forget_oldest(&self) {
-        self.0.write().pop_back();
     }
 }
 

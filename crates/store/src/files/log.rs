@@ -15,7 +15,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::deltas::HeldDeltas;
 use super::device::OnDevice;
-use super::fetch::{Answers, FetchedParts};
+use super::fetch::Answers;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
@@ -47,7 +47,6 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
-    fetched_parts: FetchedParts,
     answers: Answers,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
@@ -104,7 +103,6 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
-            fetched_parts: FetchedParts::default(),
             answers: Answers::default(),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
@@ -123,10 +121,6 @@ impl Log {
 
     pub(crate) fn deltas(&self) -> &HeldDeltas {
         &self.deltas
-    }
-
-    pub(crate) fn fetched_parts(&self) -> &FetchedParts {
-        &self.fetched_parts
     }
 
     pub(crate) fn answers(&self) -> &Answers {

@@ -40,11 +40,19 @@ const DEPTH_ALONE: usize = 8;
 /// A page of up to this size is read whole. Its table and a section would take about as many sectors.
 const WHOLE_PAGE_BYTES: u64 = 10 << 10;
 
-/// A larger block is not read ahead. The page cache might not keep its pages, and the writer reads them on all cores.
-const MAX_BLOCK_PAGES: usize = 8192;
+/// Larger blocks are not read ahead. The page cache might not keep their pages, and the writer reads those on all cores.
+const MAX_CHANGED_KEYS: usize = 12_000;
 
-/// So many blocks may have been read ahead and not applied. The page cache would not keep the pages of many more.
-pub const READ_AHEAD_BLOCKS: usize = 3;
+/// What reading blocks ahead has done.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PartsRead {
+    /// Their pages seem to be cached.
+    Cached,
+    /// They change too many pages, and nothing has been read.
+    TooMany,
+    /// The needed parts are cached now. The store has this share of the accounts that they change.
+    Share(f64),
+}
 
 /// What a request for ranges is going to read.
 #[derive(Clone, Copy, Debug)]
@@ -78,12 +86,8 @@ impl Reader {
             true => Extent::of(record).with_first_stripe(STRIPE_BYTES),
             false => Extent::of(record),
         };
-        log.answers().fetch(
-            log,
-            pages.iter().flat_map(unheld).map(extent).collect(),
-            GAP_BYTES,
-            go_on,
-        );
+        let extents = pages.iter().flat_map(unheld).map(extent);
+        log.answers().fetch(log, extents.collect(), GAP_BYTES, go_on);
     }
 
     /// The same for the first `bytes` of the codes with these `hashes`.
@@ -101,15 +105,24 @@ impl Reader {
         }
     }
 
-    /// Waits until the parts of pages that `block` changes are cached. The write of that block asks the device for no
-    /// more of those pages.
-    pub fn read_block_ahead(&self, block: &impl BlockChanges) {
+    /// Waits until the parts of pages that `blocks` change are cached, for [`Store::with_parts_of`](crate::Store::with_parts_of).
+    pub fn read_blocks_ahead(&self, blocks: &[impl BlockChanges]) -> PartsRead {
         let log = &self.shared.log;
-        let Some(mut pages) = self.pages_changed_by(block) else { return };
-        pages.retain(|(page, keys)| !log.fetched_parts().has(page.stored.base(), keys));
-        if log.seems_cached(pages.iter().map(|(page, _)| page.stored.base())) {
-            return;
+        let Some(keys) = changed_keys(blocks) else { return PartsRead::TooMany };
+        let mut pages = Vec::<(IndexedPage, Span)>::new();
+        let mut stored_accounts = 0;
+        for (tree, key) in &keys {
+            let Some(page) = page_with(&self.shared.index.read(), *tree, key) else { continue };
+            stored_accounts += usize::from(*tree == Tree::Accounts);
+            match pages.last_mut() {
+                Some((last, span)) if last.stored == page.stored => span.last = *key,
+                _ => pages.push((page, Span::only(*key))),
+            }
         }
+        if log.seems_cached(pages.iter().map(|(page, _)| page.stored.base())) {
+            return PartsRead::Cached;
+        }
+
         let depth = || if log.is_appending() { DEPTH_BESIDE_WRITES } else { DEPTH_ALONE };
         let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
@@ -127,35 +140,27 @@ impl Reader {
             Extent::of(base).part(OpenPage::place_of(log, page, *span).unwrap_or(whole))
         });
         log.fetch(sections.collect(), 0, depth);
-        log.fetched_parts().note(pages.iter().map(|(page, keys)| (page.stored.base(), *keys)));
+        let accounts = keys.partition_point(|(tree, _)| *tree == Tree::Accounts);
+        PartsRead::Share(stored_accounts as f64 / accounts as f64)
     }
+}
 
-    /// Each stored page that `block` changes, with the span from its first changed key to its last. `None` if
-    /// there are too many.
-    fn pages_changed_by(&self, block: &impl BlockChanges) -> Option<Vec<(IndexedPage, Span)>> {
-        let [mut accounts, mut storage] = [(); 2].map(|()| Vec::<(IndexedPage, Span)>::new());
+/// The keys that `blocks` change, ascending, unless there are too many.
+fn changed_keys(blocks: &[impl BlockChanges]) -> Option<Vec<(Tree, B256)>> {
+    let mut keys = Vec::new();
+    for block in blocks {
         for at in 0..block.account_count() {
-            let index = self.shared.index.read();
-            let add = |pages: &mut Vec<(IndexedPage, Span)>, tree, key: &B256| match pages
-                .last_mut()
-            {
-                Some((page, span)) if page.tree == tree && page.path.covers(key) => {
-                    span.last = *key
-                }
-                _ => pages.extend(page_with(&index, tree, key).map(|it| (it, Span::only(*key)))),
-            };
-            let account = block.key(at);
-            add(&mut accounts, Tree::Accounts, account);
-            for key in block.account(at).slots.keys() {
-                add(&mut storage, Tree::Storage(*account), key);
-            }
-            if accounts.len() + storage.len() > MAX_BLOCK_PAGES {
+            let account = *block.key(at);
+            let slots = block.account(at).slots;
+            if keys.len() + slots.len() >= MAX_CHANGED_KEYS {
                 return None;
             }
+            keys.push((Tree::Accounts, account));
+            keys.extend(slots.keys().iter().map(|key| (Tree::Storage(account), *key)));
         }
-        accounts.append(&mut storage);
-        Some(accounts)
     }
+    keys.sort_unstable();
+    Some(keys)
 }
 
 /// The bytes that are left for records. The one that passes them is the last.

@@ -11,7 +11,7 @@ mod sharing;
 mod trail;
 mod view;
 
-pub use self::ahead::{READ_AHEAD_BLOCKS, Scans};
+pub use self::ahead::{PartsRead, Scans};
 pub use self::cursor::Cursor;
 pub use self::old_blocks::OldBlocks;
 pub use self::reader::{Reader, Sizes};

@@ -15,7 +15,7 @@ use super::pieces::Goal;
 use super::{Store, Written};
 use crate::error::require;
 use crate::position::{NextBlock, Step};
-use crate::read::READ_AHEAD_BLOCKS;
+use crate::read::PartsRead;
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
@@ -217,13 +217,21 @@ impl Store {
         check_form(blocks)?;
         let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
         self.cache_credit_bytes += (2 * accounts * self.writer.options().page_bytes) as i64;
-        // The download has brought more pages since these blocks were read ahead.
-        if self.is_cold_download() && blocks.len() <= READ_AHEAD_BLOCKS {
-            for block in blocks {
-                self.reader.read_block_ahead(block);
-            }
-        }
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
+    }
+
+    /// Has `write` apply `blocks` that have been [read ahead](crate::Reader::read_blocks_ahead), without reading the
+    /// rest of their pages. They are first read ahead again, since pages may have come or left the cache meanwhile.
+    pub fn with_parts_of<T>(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        write: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let has_parts = matches!(self.reader.read_blocks_ahead(blocks), PartsRead::Share(_));
+        self.writer.set_has_parts(has_parts);
+        let written = write(self);
+        self.writer.set_has_parts(false);
+        written
     }
 
     /// Like [`Self::roll_forward`], for a download whose ranges are all in. An account whose storage the blocks

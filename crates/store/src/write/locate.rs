@@ -6,7 +6,6 @@ use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 use super::graft::Graft;
 use super::planner::Planner;
 use super::set::sort_and_merge;
-use crate::files::Log;
 use crate::index::{Cell, pages_under};
 use crate::pages::{Edit, PackedPage, Stored};
 
@@ -43,16 +42,6 @@ impl<'a> Target<'a> {
     /// Where its page is, if it is one.
     pub(super) fn stored(&self) -> Option<Stored> {
         self.cell.stored()
-    }
-
-    /// Whether the sections that its edits reach have been [fetched](crate::Reader::read_block_ahead).
-    pub(super) fn was_read_ahead(&self, log: &Log) -> bool {
-        let (Some(stored), Some(first), Some(last)) =
-            (self.stored(), self.edits.first(), self.edits.last())
-        else {
-            return false;
-        };
-        log.fetched_parts().has(stored.base(), &Span { last: last.span.last, ..first.span })
     }
 
     /// The size of the records that are read for it: those of its page, or of all pages that are merged there.

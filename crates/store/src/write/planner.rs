@@ -37,6 +37,8 @@ pub(super) struct Planner<'a> {
     pub orphans: &'a [B256],
     /// Whether every account that lacks its code has a debt for it.
     pub has_all_debts: bool,
+    /// See [`Writer::set_has_parts`].
+    pub has_parts: bool,
     pub roots: StorageRoots,
     pub layout: Layout,
     /// The pages that get new bases, even if they do not change, and the branches that become one page whatever their size.
@@ -61,6 +63,7 @@ impl<'a> Planner<'a> {
             debts: writer.debts(),
             orphans: &writer.meta().orphans,
             has_all_debts: writer.meta().unlisted.is_empty(),
+            has_parts: writer.has_parts(),
             roots,
             layout: Layout::Usual,
             rewrites: BTreeSet::new(),
@@ -100,8 +103,10 @@ impl<'a> Planner<'a> {
     /// Asks the device for the pages of `targets` at once. This is done a chunk at a time, just before
     /// they are read: a page cache that is short of room would drop what was fetched much earlier.
     pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
+        if self.has_parts {
+            return;
+        }
         let read = targets.iter().filter(|target| !needs_only_debts(self, target));
-        let read = read.filter(|target| !target.was_read_ahead(self.log));
         RawPage::prefetch(self.log, read.filter_map(Target::stored));
     }
 

@@ -69,6 +69,7 @@ pub(crate) struct Writer {
     last_write_bytes: u64,
     /// Whether the next write is the first after one that the opening has left out.
     follows_torn_write: bool,
+    has_parts: bool,
 }
 
 impl Writer {
@@ -110,6 +111,7 @@ impl Writer {
             written_bytes: 0,
             last_write_bytes: 0,
             follows_torn_write,
+            has_parts: false,
         })
     }
 
@@ -159,6 +161,15 @@ impl Writer {
 
     pub(crate) fn space(&self) -> &Space {
         &self.space
+    }
+
+    /// Says whether the parts of pages that the next plans need are cached. Prefetching would read all the rest.
+    pub(crate) fn set_has_parts(&mut self, has_parts: bool) {
+        self.has_parts = has_parts;
+    }
+
+    pub(super) fn has_parts(&self) -> bool {
+        self.has_parts
     }
 
     pub(crate) fn written_bytes(&self) -> u64 {

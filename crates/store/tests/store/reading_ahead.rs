@@ -95,34 +95,26 @@ fn downloaded(disk: &SimFs, source: &Store) -> Store {
 }
 
 #[test]
-fn a_block_that_has_been_read_ahead_in_parts_is_rolled_onto_a_download_without_another_read() {
+fn blocks_that_are_read_in_parts_take_a_fraction_of_their_pages_and_wait_for_no_other_read() {
     let mut source = aged(&SimFs::default());
     let disk = SimFs::cold();
     let mut store = downloaded(&disk, &source);
     assert!(store.is_cold_download());
-    // The second block changes other sections of some of the same pages.
-    for (number, slots) in [(1, 1_000..1_050), (2, 2_000..2_050)] {
-        let accounts = vec![change(ACCOUNT, slots.map(key), &[2; 32])];
-        let block = Block { accounts, codes: Vec::new() };
-        let ahead = disk.watch_prefetches(|| store.reader().read_block_ahead(&block));
-        assert!(ahead.bytes < 50 * 10_000, "{} for pages of 24 kB", ahead.bytes);
-        let next_block = NextBlock { number, epoch: 0 };
-        let rolled = disk.watch_prefetches(|| {
-            store.roll_forward(std::slice::from_ref(&block), next_block).unwrap();
+    // The two blocks of a run change different sections of some pages, and the second run meets deltas.
+    for first in [1_000, 2_000] {
+        let blocks = [first..first + 25, first + 25..first + 50].map(|slots| Block {
+            accounts: vec![change(ACCOUNT, slots.map(key), &[2; 32])],
+            codes: Vec::new(),
         });
-        assert_eq!(rolled.ios, 0);
-        commit_block(&mut source, block);
+        let device = disk.watch_prefetches(|| {
+            let roll = |store: &mut Store| store.roll_forward(&blocks, NextBlock::default());
+            store.with_parts_of(&blocks, roll).unwrap();
+        });
+        assert!(device.bytes < 50 * 10_000, "{} for pages of 24 kB", device.bytes);
+        assert_eq!(device.missed_reads, 0);
+        for block in blocks {
+            commit_block(&mut source, block);
+        }
         assert_eq!(store.root(), source.root());
     }
-}
-
-#[test]
-fn a_download_reads_every_part_that_a_block_needs_before_it_uses_any() {
-    let disk = SimFs::cold();
-    let mut store = downloaded(&disk, &aged(&SimFs::default()));
-    let accounts = vec![change(ACCOUNT, (1_000..1_100).map(key), &[2; 32])];
-    let device = disk.watch_prefetches(|| {
-        store.roll_forward(&[Block { accounts, codes: Vec::new() }], NextBlock::default()).unwrap();
-    });
-    assert_eq!(device.missed_reads, 0);
 }

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{READ_AHEAD_BLOCKS, Reader, decode_block};
+use larkspur_store::{PartsRead, Reader, decode_block};
 
 use crate::chain::Blocks;
+
+/// So many blocks may have been read and not applied. The page cache would not keep the pages of many more.
+const MAX_AHEAD: u64 = 3;
 
 /// A block whose pages are to be read.
 #[derive(Debug)]
@@ -19,13 +22,18 @@ pub struct ReadAhead {
     block: Bytes,
 }
 
+/// What a [`ReadAhead`] has done.
+#[derive(Debug)]
+pub struct BlockRead {
+    number: u64,
+    parts: PartsRead,
+}
+
 impl ReadAhead {
-    /// Returns the number of the block once its pages are cached. It mostly waits for the disk.
-    pub fn run(self, reader: &Reader) -> u64 {
-        if let Some(body) = decode_block(self.header.signed(), &self.block) {
-            reader.read_block_ahead(&body);
-        }
-        self.header.number
+    /// Returns once the block's pages are cached. It mostly waits for the disk.
+    pub fn run(self, reader: &Reader) -> BlockRead {
+        let body = decode_block(self.header.signed(), &self.block);
+        BlockRead { number: self.header.number, parts: reader.read_blocks_ahead(body.as_slice()) }
     }
 }
 
@@ -36,7 +44,8 @@ pub(crate) struct Reading {
     next: u64,
     /// The number of the block that is being read, and since when.
     current: Option<(u64, Duration)>,
-    last_time: Option<Duration>,
+    /// The seconds that the disk will take for a block, once the download has all of its pages.
+    block_seconds: Option<f64>,
 }
 
 impl Reading {
@@ -45,7 +54,7 @@ impl Reading {
         let first_here =
             blocks.first_within(first..=u64::MAX).filter(|_| self.current.is_none())?;
         let number = first_here.max(self.next);
-        if number - first_here >= READ_AHEAD_BLOCKS as u64 {
+        if number - first_here >= MAX_AHEAD {
             return None;
         }
         let (header, block) = blocks.run(number, 1, 0).pop()?;
@@ -53,10 +62,16 @@ impl Reading {
         Some(ReadAhead { header, block })
     }
 
-    pub(crate) fn on_read(&mut self, number: u64, now: Duration) {
-        if let Some((_, began_at)) = self.current.take_if(|(current, _)| *current == number) {
-            self.next = number.saturating_add(1);
-            self.last_time = Some(now - began_at);
+    pub(crate) fn on_read(&mut self, BlockRead { number, parts }: BlockRead, now: Duration) {
+        let Some((_, began_at)) = self.current.take_if(|(it, _)| *it == number) else { return };
+        self.next = number.saturating_add(1);
+        match parts {
+            PartsRead::Cached => {}
+            // The writer applies such blocks the faster, the more it gets at once.
+            PartsRead::TooMany => self.block_seconds = Some(0.0),
+            PartsRead::Share(share) => {
+                self.block_seconds = Some((now - began_at).as_secs_f64() / share);
+            }
         }
     }
 
@@ -67,6 +82,7 @@ impl Reading {
 
     /// How many blocks can be read in `time`. It is at least one, and one until any has been timed.
     pub(crate) fn blocks_in(&self, time: Duration) -> u64 {
-        self.last_time.map_or(1, |each| time.div_duration_f64(each).min(1e6) as u64).max(1)
+        let blocks = |each: f64| (time.as_secs_f64() / each) as u64;
+        self.block_seconds.map_or(1, blocks).max(1)
     }
 }

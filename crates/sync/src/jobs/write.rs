@@ -17,6 +17,8 @@ pub struct Write {
     pub(crate) change: Change,
     /// The hash of the store's highest header, if a person or the root source has given that up.
     pub(crate) given_up: Option<B256>,
+    /// Whether its blocks have been [read ahead](super::ReadAhead).
+    pub(crate) is_read_ahead: bool,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,14 @@ pub(crate) enum Role {
 }
 
 impl Change {
+    /// The peers' blocks that it applies in the usual way.
+    pub(crate) fn blocks(&self) -> &[(TrustedHeader, Bytes)] {
+        match self {
+            Self::Blocks { blocks, .. } | Self::RollForward(blocks, _) => blocks,
+            _ => &[],
+        }
+    }
+
     /// The size of the blocks that it applies.
     pub(crate) fn block_bytes(&self) -> usize {
         match self {
@@ -117,7 +127,7 @@ pub(crate) enum Outcome {
 
 impl Write {
     pub(crate) fn of(change: Change) -> Self {
-        Self { change, given_up: None }
+        Self { change, given_up: None, is_read_ahead: false }
     }
 
     /// Whether it applies a validator's block.
@@ -148,6 +158,15 @@ impl Write {
 
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
+        if !self.is_read_ahead {
+            return self.make(store);
+        }
+        let blocks = self.change.blocks().iter();
+        let bodies = blocks.filter_map(|(header, it)| decode_block(header.signed(), it));
+        store.with_parts_of(&Vec::from_iter(bodies), |store| self.make(store))
+    }
+
+    fn make(self, store: &mut Store) -> Result<WriteResult> {
         store.allow_giving_up(self.given_up);
         let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),

@@ -184,13 +184,12 @@ impl Roller {
             let may_wait = !inputs.heal_waits && !is_expiring && now < progress_at + STALL;
             return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, inputs) };
         };
-        let most = match inputs.heal_waits {
-            true => u64::MAX,
-            false => (inputs.together)(first).min((inputs.read_from)(first)),
+        let most = match ((inputs.read_from)(first), inputs.heal_waits) {
+            (0, false) => return Roll::Fetch(first..end),
+            (0, true) => u64::MAX,
+            (read, false) => read.min((inputs.together)(first)),
+            (read, true) => read,
         };
-        if most == 0 {
-            return Roll::Fetch(first..end);
-        }
         let run = blocks.run(first, most.min(end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         self.next_block = Some(next_block);

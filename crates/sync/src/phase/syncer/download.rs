@@ -7,7 +7,7 @@ use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
 use crate::chain::Headers;
-use crate::jobs::ReadAhead;
+use crate::jobs::{BlockRead, ReadAhead};
 use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
 use crate::phase::unserved::{Candidates, Unserved};
@@ -68,8 +68,9 @@ impl Syncer {
             skipped = self.make_up_skipped_blocks(context);
             self.roll_late_ranges(context);
         }
-        // It would keep the pivot, and leave the join to end with the slow blocks of those seconds.
-        if self.most_blocks_behind() == 1 {
+        // An early heal would keep the pivot, and leave the join to end with the slow blocks of those seconds.
+        let has_rolled = self.snap.pivot().is_some_and(|it| it.number == self.roller.applied_to());
+        if has_rolled && self.most_blocks_behind() == 1 {
             self.snap.skip_early_heal();
         }
         let heal_lead = rolling.is_none().then_some(lead_bytes);
@@ -110,8 +111,8 @@ impl Syncer {
         self.reading.take(first, context.chain.blocks(), context.now)
     }
 
-    pub(crate) fn on_read_ahead(&mut self, number: u64, now: Duration) {
-        self.reading.on_read(number, now);
+    pub(crate) fn on_read_ahead(&mut self, read: BlockRead, now: Duration) {
+        self.reading.on_read(read, now);
     }
 
     /// How many blocks the disk can make up for quickly. The join ends by applying those that the pivot is behind.

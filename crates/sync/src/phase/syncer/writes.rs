@@ -24,7 +24,13 @@ impl Syncer {
 
     /// The writes to hand out now, given whether any replies are `verifying`.
     pub(crate) fn take_writes(&mut self, verifying: bool, now: Duration) -> Vec<Write> {
-        self.outbox.take(&self.backlog, verifying, now)
+        let mut writes = self.outbox.take(&self.backlog, verifying, now);
+        for write in &mut writes {
+            let last = write.change.blocks().last();
+            write.is_read_ahead =
+                last.is_some_and(|(it, _)| self.reading.count_from(it.number) > 0);
+        }
+        writes
     }
 
     /// Begins a checkpoint if one is due.
