@@ -214,12 +214,13 @@ impl Store {
         }
     }
 
-    /// Whether small writes and blocks join the queue of a download in bulk. To wait for that to empty, and then for
-    /// a sync among the reads for the next block, would leave the device without writes for a tenth of the time.
+    /// Whether all writes of a download join one queue, and its ranges pass the page cache, where they would push out
+    /// what has been read ahead. To wait for that queue to empty, and then for a sync among the reads for the next
+    /// block, would leave the device without writes for a tenth of the time.
     fn queues_all_writes(&self) -> bool {
         self.is_cold_download()
             && self.cache_credit_bytes < 0
-            && self.maintenance.is_bulk(&self.writer)
+            && (self.writer.meta().is_first_download() || self.maintenance.is_bulk(&self.writer))
     }
 
     fn leaves_no_debt(&self, changes: &Changes) -> bool {
@@ -240,8 +241,11 @@ impl Store {
     ) -> Result<Written> {
         self.heal_bytes += if is_large { changes.reverts.len() } else { changes.bytes() };
         let keeps_base = is_large && self.has_base();
-        let durability =
-            if self.queues_all_writes() { Durability::LaterInBulk } else { Durability::Now };
+        let durability = if self.queues_all_writes() && self.writer.has_parts() {
+            Durability::LaterQueued
+        } else {
+            Durability::Now
+        };
         self.write_unchecked(changes, meta, progress, durability, keeps_base)
     }
 

@@ -168,7 +168,7 @@ impl Writer {
         self.has_parts = has_parts;
     }
 
-    pub(super) fn has_parts(&self) -> bool {
+    pub(crate) fn has_parts(&self) -> bool {
         self.has_parts
     }
 
@@ -304,7 +304,8 @@ impl Writer {
         }
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
-        let is_bulk = durability == Durability::LaterInBulk;
+        let is_among_bulk = durability == Durability::LaterQueued && self.has_parts;
+        let is_bulk = durability == Durability::LaterInBulk || is_among_bulk;
         let file_bytes = if is_bulk {
             self.space.bulk_file_bytes(&self.options)
         } else {

@@ -4,6 +4,7 @@
 //! the disk would do nothing else for a second of every block. So a job reads them first, and the write then finds
 //! them cached (journal/a-join-on-cloud-volumes.md).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
@@ -13,7 +14,7 @@ use larkspur_store::{PartsRead, Reader, decode_block};
 use crate::chain::Blocks;
 
 /// So many blocks may have been read and not applied. The page cache would not keep the pages of many more.
-const MAX_AHEAD: u64 = 3;
+const MAX_AHEAD: usize = 3;
 
 /// A block whose pages are to be read.
 #[derive(Debug)]
@@ -40,8 +41,8 @@ impl ReadAhead {
 /// Which blocks have been read ahead, one after another, and how long that takes.
 #[derive(Debug, Default)]
 pub(crate) struct Reading {
-    /// The number of the block after the last that has been read.
-    next: u64,
+    /// The numbers of those, but for some that have been applied. They can arrive in any order.
+    read: BTreeSet<u64>,
     /// The number of the block that is being read, and since when.
     current: Option<(u64, Duration)>,
     /// The seconds that the disk will take for a block, once the download has all of its pages.
@@ -51,12 +52,11 @@ pub(crate) struct Reading {
 impl Reading {
     /// The next job, if one is due. The block with the number `first` is the next to be applied.
     pub(crate) fn take(&mut self, first: u64, blocks: &Blocks, now: Duration) -> Option<ReadAhead> {
-        let first_here =
-            blocks.first_within(first..=u64::MAX).filter(|_| self.current.is_none())?;
-        let number = first_here.max(self.next);
-        if number - first_here >= MAX_AHEAD {
-            return None;
-        }
+        let from = |number| blocks.first_within(number..=u64::MAX);
+        let here = std::iter::successors(from(first), |it| from(it.checked_add(1)?));
+        let unread = here.take(MAX_AHEAD).find(|number| !self.read.contains(number));
+        let number = unread.filter(|_| self.current.is_none())?;
+        self.read.retain(|number| number.saturating_add(MAX_AHEAD as u64) >= first);
         let (header, block) = blocks.run(number, 1, 0).pop()?;
         self.current = Some((number, now));
         Some(ReadAhead { header, block })
@@ -64,7 +64,7 @@ impl Reading {
 
     pub(crate) fn on_read(&mut self, BlockRead { number, parts }: BlockRead, now: Duration) {
         let Some((_, began_at)) = self.current.take_if(|(it, _)| *it == number) else { return };
-        self.next = number.saturating_add(1);
+        self.read.insert(number);
         match parts {
             PartsRead::Cached => {}
             // The writer applies such blocks the faster, the more it gets at once.
@@ -77,7 +77,7 @@ impl Reading {
 
     /// How many blocks from number `first` on have been read.
     pub(crate) fn count_from(&self, first: u64) -> u64 {
-        self.next.saturating_sub(first)
+        (first..=u64::MAX).take_while(|number| self.read.contains(number)).count() as u64
     }
 
     /// How many blocks can be read in `time`. It is at least one, and one until any has been timed.

@@ -2,10 +2,10 @@
 
 use larkspur_sync::{Event, Job};
 use larkspur_trie::Tree;
-use larkspur_wire::Encoding;
+use larkspur_wire::{Encoding, Request};
 
 use crate::chain::{Chain, Contents, hashed};
-use crate::joiner::{Joiner, TURN};
+use crate::joiner::{Exchange, Joiner, TURN};
 
 /// A slow download that has just begun, and whose reads ahead the test runs.
 fn cold_download() -> (Chain, Joiner) {
@@ -66,6 +66,21 @@ fn a_block_that_is_rolled_onto_a_cold_download_outlasts_a_power_cut_at_once() {
     joiner.crash();
     assert_eq!(next_block(&joiner), 2);
     joiner.finish(&chain);
+}
+
+#[test]
+fn a_block_that_a_later_one_has_overtaken_is_still_read_before_it_is_applied() {
+    let (mut chain, mut joiner) = cold_download();
+    add_block(&mut chain);
+    let is_first_block = |it: &Exchange| matches!(it.request, Request::GetBlocks { first: 1, .. });
+    joiner.run(&chain, |it| !is_first_block(it), |joiner| !joiner.withheld.is_empty());
+    add_block(&mut chain);
+    let is_reading = |joiner: &Joiner| joiner.held_reads.as_ref().is_some_and(|it| !it.is_empty());
+    joiner.run(&chain, |it| !is_first_block(it), is_reading);
+    finish_read(&mut joiner);
+    joiner.deliver_withheld();
+    joiner.run(&chain, |_| true, is_reading);
+    assert_eq!(next_block(&joiner), 1);
 }
 
 #[test]

@@ -169,11 +169,7 @@ impl Joiner {
             options: options(),
             validators: None,
             store: None,
-            disk: if std::env::var_os("TEMP_COLD").is_some() {
-                SimFs::cold()
-            } else {
-                SimFs::default()
-            },
+            disk: SimFs::default(),
         };
         joiner.crash();
         joiner

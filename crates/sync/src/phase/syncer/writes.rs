@@ -26,9 +26,9 @@ impl Syncer {
     pub(crate) fn take_writes(&mut self, verifying: bool, now: Duration) -> Vec<Write> {
         let mut writes = self.outbox.take(&self.backlog, verifying, now);
         for write in &mut writes {
-            let last = write.change.blocks().last();
-            write.is_read_ahead =
-                last.is_some_and(|(it, _)| self.reading.count_from(it.number) > 0);
+            let blocks = write.change.blocks();
+            let read = blocks.first().map(|(first, _)| self.reading.count_from(first.number));
+            write.is_read_ahead = read.is_some_and(|read| read >= blocks.len() as u64);
         }
         writes
     }
