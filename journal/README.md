@@ -123,6 +123,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The store of format 13: the design](the-store-of-format-13.md)
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
+- [A join on cloud volumes](a-join-on-cloud-volumes.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)

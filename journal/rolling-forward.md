@@ -2,6 +2,8 @@
 
 **Status: stands.** Its claim that no block waits was not quite true: one can overtake another, and [is now saved](waiting-blocks.md).
 
+A download that has outgrown the page cache [fetches and reads its blocks earlier](a-join-on-cloud-volumes.md).
+
 **Why it is the default.** [At first](healing-against-blocks.md) it was not, so that healing would stay the well-trodden path. But it
 was as fast or faster wherever it was measured, on ideal links and [on many machines](../docs/results/scale.md). Healing is kept
 in use another way: benchmarks and fault tests also run with `--roll-forward never`, and so does a share of the simulator's seeds.

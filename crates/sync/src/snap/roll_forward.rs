@@ -5,8 +5,9 @@
 //! 1. The ranges that were asked for at the old pivot come in. Written later, they would miss the blocks.
 //! 2. The blocks up to the new pivot are fetched, and applied durably as they arrive.
 //!
-//! So a download fetches no block before it can be applied, and the store knows which comes next.
-//! A crash loses none. Rolling forward is only an optimisation: whatever a missing block would have
+//! So the store knows which block comes next, and a crash loses none. A download fetches no block before it can
+//! be applied, unless its disk needs a head start (`jobs/read_ahead.rs`).
+//! Rolling forward is only an optimisation: whatever a missing block would have
 //! changed, healing finds.
 
 use std::ops::Range;

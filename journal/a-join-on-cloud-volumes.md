@@ -1,0 +1,1 @@
+# A join on cloud volumes
