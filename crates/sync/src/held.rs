@@ -24,6 +24,9 @@ pub(crate) struct Held {
     pub waiting: Vec<B256>,
     /// See [`Store::is_cold_download`].
     pub is_cold_download: bool,
+    /// See [`Store::replay_room_bytes`] and [`Store::replay_bytes`].
+    pub replay_room_bytes: Option<usize>,
+    pub replay_bytes: usize,
 }
 
 impl Held {
@@ -41,6 +44,8 @@ impl Held {
             checked: store.checked_blocks().clone(),
             waiting: store.waiting_hashes(),
             is_cold_download: store.is_cold_download(),
+            replay_room_bytes: store.replay_room_bytes(),
+            replay_bytes: store.replay_bytes(),
         }
     }
 

@@ -49,6 +49,7 @@ pub(super) struct Published {
     disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
     checked: (LogPosition, f64),
+    replayed_share: Option<f64>,
 }
 
 /// The room that the parts of a store take on disk, in bytes.
@@ -83,6 +84,7 @@ impl Reader {
             sharing: Sharing::default(),
             disk_use: None,
             checked: Default::default(),
+            replayed_share: None,
             working,
         };
         Self { shared, published: Arc::new(RwLock::new(published)), options: Arc::new(options) }
@@ -145,7 +147,13 @@ impl Reader {
         self.published.read().given_up.len()
     }
 
-    /// How many of those it has skipped to catch up after an absence, which is no sign of too little of anything.
+    /// How many of those it has given up for lack of memory or room, and not by applying blocks together.
+    pub fn roots_without_room(&self) -> usize {
+        let Published { given_up, merged, .. } = &*self.published.read();
+        given_up.keys().filter(|number| !merged.contains_key(number)).count()
+    }
+
+    /// How many of all it has skipped to catch up after an absence, which is no sign of too little of anything.
     pub fn roots_skipped_after_absence(&self) -> usize {
         self.published
             .read()
@@ -380,6 +388,15 @@ impl Reader {
     /// How far [`Self::check_files`] has come, from 0 to 1.
     pub fn checked_share(&self) -> f64 {
         self.published.read().checked.1
+    }
+
+    /// How far a [replay](crate::Store::replay) has come, from 0 to 1, while one is under way.
+    pub fn replayed_share(&self) -> Option<f64> {
+        self.published.read().replayed_share
+    }
+
+    pub(crate) fn set_replayed_share(&self, share: Option<f64>) {
+        self.published.write().replayed_share = share;
     }
 
     /// Whether nobody else has a reader or a view. The writer has one reference itself.

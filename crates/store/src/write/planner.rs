@@ -13,13 +13,14 @@ use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
+use super::shares::SHARE_EDITS;
 use super::writer::Writer;
 use crate::code::NewCode;
 use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
-use crate::pages::{Page, RawPage};
+use crate::pages::{Edit, Page, RawPage};
 use crate::{Error, Options, Result};
 
 /// A page that gets a delta is read only in part, so this many times as much of those fits in a chunk.
@@ -108,6 +109,20 @@ impl<'a> Planner<'a> {
         }
         let read = targets.iter().filter(|target| !needs_only_debts(self, target));
         RawPage::prefetch(self.log, read.filter_map(Target::stored));
+    }
+
+    /// Asks a device that has been needed before for the pages of slots that a block changes under `targets`. Each chunk
+    /// would otherwise wait for its own, behind whatever else the device has to do.
+    pub(super) fn prefetch_storage(&self, targets: &[Target<'_>]) {
+        if self.has_parts || self.log.cold_reads() == 0 {
+            return;
+        }
+        let edits = targets.iter().flat_map(|target| target.storage);
+        let page =
+            |edit: &Edit<'_>| self.index.page_above(edit.tree, &Path::new(&edit.span.first, 64));
+        // One contract may have all of a block.
+        let pages = Vec::from_iter(edits.take(SHARE_EDITS).filter_map(page));
+        RawPage::prefetch(self.log, pages.into_iter());
     }
 
     /// Reads the pages of `targets`, and applies their edits.

@@ -37,6 +37,7 @@ mod proposals;
 mod reading_ahead;
 mod recovery;
 mod released;
+mod replays;
 mod returning_sectors;
 mod rollbacks;
 mod room;
