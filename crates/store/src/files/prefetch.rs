@@ -65,6 +65,11 @@ impl Log {
         self.prefetch_runs(records.filter(|record| !self.deltas().has(*record)), BLOCK_BYTES);
     }
 
+    /// The same for records that are all about to be read, and lie close together.
+    pub(crate) fn prefetch_in_order(&self, records: impl Iterator<Item = Location>) {
+        self.prefetch_runs(records, GAP_BYTES);
+    }
+
     /// The I/Os for very many `records`. They go over the gaps between those for as long as a cloud volume would run
     /// out of I/Os before it ran out of bytes.
     pub(crate) fn dense_reads(&self, records: &[Location]) -> Vec<Read> {
