@@ -203,6 +203,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (replaced)
 - [A crowd is spread by drawing its peers again, and by a quota for each](spreading-a-download.md)
 - [Crowds and outages on many machines](crowds-on-many-machines.md)
+- [Where the time of a join goes, at full size](where-the-time-goes.md)
 - [Runs on up to 275 machines, and a projection without sharing](runs-on-up-to-275-machines.md) (replaced)
 
 ### Running a node

@@ -88,7 +88,7 @@ and sixteen joiners have no "slowest 1%". The design before this one held on for
 It has 391 machines (`fleet/*-tenfold.toml`), which is 1,840 peers and 160 joiners. A thousand machines would add less than one hop, for two and a half times the cost.
 
 The three ran one after another on the same machines, once each, at "Read the chain once when the outside check looks for its head" (`e04115fe`). Serving machines had two cores, and joiners one. No promise was broken.
-[The figures](../docs/results/scale.md).
+[The figures of A and C](../docs/results/scale.md); [a plot of the joins of B](scale/tenfold.svg).
 
 **B holds for the servers, and fails for the joiners.** 99.0% of roots were on time, and the busiest tenth sent 17%. But the median join took 1.07, and five of 160 had not ended when the run did, at 1.47.
 
