@@ -76,6 +76,9 @@ The joiner alone, from servers that have the state in memory:
 | 24 for all, and compaction in small steps meanwhile | 50.1 | 3 |
 | the same with `--memory 448MiB`, which holds twice the deltas | 43.4 | |
 | 32 for all, and 12 while the server is two roots behind | 59.1 | 3 |
+| and a block asks for its pages of slots with those of its accounts. The host had run out of memory, and took the nodes' caches. | 82.5 | 2 |
+
+One aged server that follows 250 changes a second, with 24 reads under way, served a whole join in 61.2 s. That is 465 Mbit/s, and 570 once the code was sent. At 1 ms with no limit on I/Os, the join took 18.1 s.
 
 ## Wrong guesses
 
@@ -92,6 +95,7 @@ The joiner alone, from servers that have the state in memory:
 - The servers' deltas. With room for them, following takes half of a volume and not three quarters.
 - A server's following waits for the disk in dozens of rounds for each block, each behind the answers' reads. Its volume is idle for a sixth of the time while it falls behind.
 - The first five seconds bring 200 MB. Every server reads all code, and its own deltas, since it has just started.
+- A joiner's cache fills with pages of earlier blocks, and may keep a new read for only 2 s. If the pivot is held up for longer, the writer reads the whole block again, and the download waits. Dropping a block's pages once it is applied was not tried.
 - Each end of a file leaves the joiner's volume idle for about 50 ms, forty times in this join. A large store has files of 256 MiB.
 - Giving each peer its own region of keys would save servers a third of their reads. It changes who is asked for what, and needs a new search for gangs.
 - Pieces for crowds, and the nodes of a heal, are still read one at a time.
