@@ -15,6 +15,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::deltas::HeldDeltas;
 use super::device::OnDevice;
+use super::fetch::Answers;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
@@ -46,6 +47,7 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
+    answers: Answers,
     /// See [`Self::is_read_in_parts`].
     pub(super) whole_bytes: u64,
     /// The last file that has been found to be of an earlier format. So are all before it.
@@ -105,6 +107,7 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
+            answers: Answers::default(),
             whole_bytes: u64::MAX,
             last_released_file: AtomicU32::new(0),
             tail: Mutex::new(tail),
@@ -124,6 +127,10 @@ impl Log {
 
     pub(crate) fn deltas(&self) -> &HeldDeltas {
         &self.deltas
+    }
+
+    pub(crate) fn answers(&self) -> &Answers {
+        &self.answers
     }
 
     pub(crate) fn salt(&self) -> u64 {
@@ -147,6 +154,11 @@ impl Log {
     /// The position up to which a power cut loses nothing.
     pub(crate) fn durable(&self) -> LogPosition {
         self.tail.lock().durable
+    }
+
+    /// Whether the device is being given a queued append.
+    pub(crate) fn is_appending(&self) -> bool {
+        self.tail.lock().head.as_ref().is_some_and(|head| head.file.is_appending())
     }
 
     /// The number of the head, or of the next file if there is no head.

@@ -13,13 +13,14 @@ use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::owed::needs_only_debts;
 use super::set::{Layout, StorageRoots};
+use super::shares::SHARE_EDITS;
 use super::writer::Writer;
 use crate::code::NewCode;
 use crate::cores::{BLOCK_PAGES_A_CORE, PARALLEL_PAGES, map_on_cores};
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
-use crate::pages::{Page, RawPage};
+use crate::pages::{Edit, Page, RawPage};
 use crate::{Error, Options, Result};
 
 /// A page that gets a delta is read only in part, so this many times as much of those fits in a chunk.
@@ -37,6 +38,8 @@ pub(super) struct Planner<'a> {
     pub orphans: &'a [B256],
     /// Whether every account that lacks its code has a debt for it.
     pub has_all_debts: bool,
+    /// See [`Writer::set_has_parts`].
+    pub has_parts: bool,
     pub roots: StorageRoots,
     pub layout: Layout,
     /// The pages that get new bases, even if they do not change, and the branches that become one page whatever their size.
@@ -61,6 +64,7 @@ impl<'a> Planner<'a> {
             debts: writer.debts(),
             orphans: &writer.meta().orphans,
             has_all_debts: writer.meta().unlisted.is_empty(),
+            has_parts: writer.has_parts(),
             roots,
             layout: Layout::Usual,
             rewrites: BTreeSet::new(),
@@ -100,8 +104,25 @@ impl<'a> Planner<'a> {
     /// Asks the device for the pages of `targets` at once. This is done a chunk at a time, just before
     /// they are read: a page cache that is short of room would drop what was fetched much earlier.
     pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
+        if self.has_parts {
+            return;
+        }
         let read = targets.iter().filter(|target| !needs_only_debts(self, target));
         RawPage::prefetch(self.log, read.filter_map(Target::stored));
+    }
+
+    /// Asks a device that has been needed before for the pages of slots that a block changes under `targets`. Each chunk
+    /// would otherwise wait for its own, behind whatever else the device has to do.
+    pub(super) fn prefetch_storage(&self, targets: &[Target<'_>]) {
+        if self.has_parts || self.log.cold_reads() == 0 {
+            return;
+        }
+        let edits = targets.iter().flat_map(|target| target.storage);
+        let page =
+            |edit: &Edit<'_>| self.index.page_above(edit.tree, &Path::new(&edit.span.first, 64));
+        // One contract may have all of a block.
+        let pages = Vec::from_iter(edits.take(SHARE_EDITS).filter_map(page));
+        RawPage::prefetch(self.log, pages.into_iter());
     }
 
     /// Reads the pages of `targets`, and applies their edits.

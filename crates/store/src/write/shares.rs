@@ -46,6 +46,7 @@ pub(super) fn in_shares<'a>(
             part.clone().locate(planner, &mut targets);
         }
         planner.prefetch(&targets);
+        planner.prefetch_storage(&targets);
         let mut changes = Changes::default();
         changes.pages.reserve(edit_count(share));
         let deltas = targets.iter().filter_map(|target| target.stored()?.delta());
