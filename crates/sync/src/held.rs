@@ -22,6 +22,11 @@ pub(crate) struct Held {
     pub checked: CheckedBlocks,
     /// See [`Store::waiting_hashes`].
     pub waiting: Vec<B256>,
+    /// See [`Store::is_cold_download`].
+    pub is_cold_download: bool,
+    /// See [`Store::replay_room_bytes`] and [`Store::replay_bytes`].
+    pub replay_room_bytes: Option<usize>,
+    pub replay_bytes: usize,
 }
 
 impl Held {
@@ -38,6 +43,9 @@ impl Held {
             tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),
             waiting: store.waiting_hashes(),
+            is_cold_download: store.is_cold_download(),
+            replay_room_bytes: store.replay_room_bytes(),
+            replay_bytes: store.replay_bytes(),
         }
     }
 

@@ -17,7 +17,7 @@ use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
-use crate::machine::store_cpu_wait;
+use crate::machine::{store_cpu_wait, store_reads};
 use crate::supervisor::Trust;
 use crate::vote_lock::VoteLock;
 
@@ -40,8 +40,10 @@ pub(super) fn run(
     #[cfg(target_os = "linux")]
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
+    let reader = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "read-ahead".into());
+    let reader = reader.build().expect("threads can start");
     let mut sync_loop =
-        SyncLoop { shared, net, engine, checkers, sketching: Arc::default(), store: None };
+        SyncLoop { shared, net, engine, checkers, reader, sketching: Arc::default(), store: None };
     let mut head_watch = HeadWatch::default();
     let mut was_idle = false;
     while !shared.is_stopping() {
@@ -87,6 +89,8 @@ struct SyncLoop<'a> {
     /// The store's writer has rayon's own threads. If it shared these, each step of a write would wait
     /// for the replies that were queued before it.
     checkers: ThreadPool,
+    /// One thread, for the jobs that only wait for the disk. A machine with one core has no checker to spare.
+    reader: ThreadPool,
     /// Each job that reads the store for a heal has a clone.
     sketching: Arc<()>,
     /// Present while the store is open.
@@ -120,6 +124,7 @@ impl SyncLoop<'_> {
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
         self.shared.writing.advance(step, store_cpu_wait);
+        self.shared.writing.watch_reads(store_reads);
         self.shared.checkpointing.advance(step, store_cpu_wait);
         let report = self.engine.report();
         let waits_for_store =
@@ -162,6 +167,10 @@ impl SyncLoop<'_> {
                     access.sketch(sketch);
                     drop(sketching);
                 });
+            }
+            (Action::Run(Job::ReadAhead(job)), _) => {
+                let access = self.shared.store.clone();
+                self.reader.spawn(move || access.read_ahead(job));
             }
             (Action::Run(Job::HeaderLog(job)), _) => {
                 let access = self.shared.store.clone();

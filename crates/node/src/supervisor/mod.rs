@@ -11,8 +11,8 @@
 //!
 //! 1. [`Supervisor::open`], every [`RETRY`] until it succeeds.
 //! 2. Side by side, for as long as [`Access::is_open`]: [`Supervisor::write`] or
-//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`] and then
-//!    [`Access::scrub`]; and any number of reads.
+//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`], then
+//!    [`Access::load_old_blocks`] and then [`Access::scrub`]; and any number of reads.
 //! 3. When all of those have returned, [`Supervisor::close`].
 //!
 //! [`Trust`] does the same for the other thing that a node keeps on disk: the validators that it
@@ -127,13 +127,14 @@ impl Supervisor {
         })
     }
 
-    /// Makes one of the engine's writes. If `go_on` ends the compaction before it, it is not made, and the store must be closed.
+    /// Makes one of the engine's writes. If `go_on` ends it, or the compaction before it, the store must be closed.
     pub fn write(&mut self, write: Write, go_on: impl Fn() -> bool) {
-        if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
+        if self.with_store(|store| write.make_room(store, &go_on)) == Some(false) {
             self.access.end(None);
         }
         let before = self.reached();
-        if let Some(written) = self.with_store(|store| write.run(store)) {
+        if let Some(written) = self.with_store(|store| write.run_while(store, go_on)) {
+            let Some(written) = written else { return self.access.end(None) };
             if self.reached() != before {
                 self.tries_for_room = 0;
             }

@@ -9,12 +9,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::deltas::HeldDeltas;
 use super::device::OnDevice;
+use super::fetch::Answers;
 use super::folder::{Folder, Name};
 use super::header::{FORMAT, HEADER_BYTES, Header};
 use super::mark::{MarkFile, mark_bytes};
@@ -46,6 +47,11 @@ pub(crate) struct Log {
     deltas: HeldDeltas,
     /// See [`Self::cold_reads`].
     pub(super) cold_reads: AtomicU64,
+    answers: Answers,
+    /// See [`Self::is_read_in_parts`].
+    pub(super) whole_bytes: u64,
+    /// The last file that has been found to be of an earlier format. So are all before it.
+    pub(super) last_released_file: AtomicU32,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<MarkFile>>,
@@ -101,6 +107,9 @@ impl Log {
             files: RwLock::new(files),
             deltas: HeldDeltas::new(end),
             cold_reads: AtomicU64::new(0),
+            answers: Answers::default(),
+            whole_bytes: u64::MAX,
+            last_released_file: AtomicU32::new(0),
             tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
@@ -118,6 +127,10 @@ impl Log {
 
     pub(crate) fn deltas(&self) -> &HeldDeltas {
         &self.deltas
+    }
+
+    pub(crate) fn answers(&self) -> &Answers {
+        &self.answers
     }
 
     pub(crate) fn salt(&self) -> u64 {
@@ -141,6 +154,11 @@ impl Log {
     /// The position up to which a power cut loses nothing.
     pub(crate) fn durable(&self) -> LogPosition {
         self.tail.lock().durable
+    }
+
+    /// Whether the device is being given a queued append.
+    pub(crate) fn is_appending(&self) -> bool {
+        self.tail.lock().head.as_ref().is_some_and(|head| head.file.is_appending())
     }
 
     /// The number of the head, or of the next file if there is no head.
@@ -510,8 +528,13 @@ impl Log {
             }
         }
         let files = files.into_iter().map(|(number, file)| (number, Arc::new(file) as _));
+        self.with_files(files.collect())
+    }
+
+    /// A log for reading these `files`, which has no deltas in memory yet.
+    pub(crate) fn with_files(&self, files: BTreeMap<u32, Arc<dyn File>>) -> Self {
         let start = LogPosition::default();
         let note = Note::new(start, None);
-        Self::new(self.folder.clone(), Box::new(()), files.collect(), self.header(start), note)
+        Self::new(self.folder.clone(), Box::new(()), files, self.header(start), note)
     }
 }

@@ -35,7 +35,8 @@ impl Store {
             has_unmarked_writes,
         } = recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
-        writer.shared().blocks.load(&writer.shared().log, writer.meta().position.base())?;
+        let position = &writer.meta().position;
+        writer.shared().blocks.load_for(&writer.shared().log, position.base(), position.head())?;
         let mut earlier = Vec::new();
         if !writer.options().read_only {
             writer.shared().proofs.measure(&folder);
@@ -68,6 +69,7 @@ impl Store {
             lacked_room: has_unmarked_writes,
             last_blocks: BlockCost::default(),
             cache_credit_bytes: 0,
+            has_left_cache: false,
             may_give_up: None,
             proposed: None,
         };
@@ -96,6 +98,7 @@ impl Store {
         self.heal_bytes = self.provisional.disk_bytes as usize;
         self.if_there_is_room(Self::redo_lost_writes)?;
         self.hold_head();
+        self.prepare_for_replay();
         self.refill_header_log();
         self.publish_disk_use();
         Ok(())

@@ -5,6 +5,7 @@ mod download;
 mod fellows;
 mod next_root;
 mod proofs;
+mod replay;
 mod replies;
 mod rewind;
 mod writes;
@@ -17,6 +18,7 @@ use larkspur_trie::VerifiedNodes;
 use larkspur_wire::Reputation;
 
 use self::proofs::SavedProofs;
+use self::replay::Gathering;
 use super::block_pace::BlockPace;
 use super::follower::Follower;
 use super::patience::SHORT_PATIENCE;
@@ -28,7 +30,7 @@ use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::{Config, RollForward};
 use crate::crowd::Lots;
 use crate::held::Held;
-use crate::jobs::{Backlog, Outbox, WaitingBlocks};
+use crate::jobs::{Backlog, Outbox, Reading, WaitingBlocks};
 use crate::peers::{Peer, Peers};
 use crate::requests::Scheduler;
 use crate::resume::Resume;
@@ -91,11 +93,15 @@ pub(crate) struct Syncer {
     /// Whether the files have been checked, which is all that serving by hash needs.
     serves_by_hash: bool,
     roller: Roller,
+    reading: Reading,
     /// The number of the last write of blocks that roll the store forward.
     last_roll_write: u64,
     fetcher: Fetcher,
     submissions: Submissions,
     follower: Follower,
+    gathering: Gathering,
+    /// See [`Config::merged_bytes`].
+    merged_bytes: usize,
     pace: BlockPace,
     root_interval: Duration,
     /// How long peers hold a root.
@@ -137,6 +143,7 @@ impl Syncer {
         if held.position.base().is_none() && stored_bytes > 0 {
             pivot.wait_for_a_recent_head();
         }
+        let follower = Follower::new(config, tip);
         Self {
             mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config, nodes),
@@ -149,15 +156,19 @@ impl Syncer {
                 held.position.progress().next_block.map(|it| it.number),
                 rolls,
             ),
+            reading: Reading::default(),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions: carried.submissions,
-            follower: Follower::new(config, tip),
+            gathering: Gathering::new(follower.patience().usual()),
+            follower,
+            merged_bytes: config.merged_bytes(),
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,
             roll_time: config.checkpoint_interval / ROLL_TIME_DIVISOR,
-            backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
+            backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval)
+                .with_memory(config.unwritten_bytes),
             waiting_blocks: WaitingBlocks::new(
                 chain.blocks().clone(),
                 &saved_blocks,

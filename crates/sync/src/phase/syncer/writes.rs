@@ -24,7 +24,13 @@ impl Syncer {
 
     /// The writes to hand out now, given whether any replies are `verifying`.
     pub(crate) fn take_writes(&mut self, verifying: bool, now: Duration) -> Vec<Write> {
-        self.outbox.take(&self.backlog, verifying, now)
+        let mut writes = self.outbox.take(&self.backlog, verifying, now);
+        for write in &mut writes {
+            let blocks = write.change.blocks();
+            let read = blocks.first().map(|(first, _)| self.reading.count_from(first.number));
+            write.is_read_ahead = read.is_some_and(|read| read >= blocks.len() as u64);
+        }
+        writes
     }
 
     /// Begins a checkpoint if one is due.
@@ -38,7 +44,9 @@ impl Syncer {
         let oldest = headers.oldest_number().min(self.fetcher.wanted().next().unwrap_or(u64::MAX));
         self.waiting_blocks.review(&self.held, oldest, self.next_to_roll());
         let unsaved_since = self.waiting_blocks.unsaved_since();
-        let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
+        // A replay waits until its blocks are saved, and so does the fetching of more.
+        let blocks_are_due = unsaved_since
+            .is_some_and(|since| self.gathering.is_waiting() || self.backlog.is_due(since, now));
         let is_due = self.are_proofs_due(now) || blocks_are_due || notes.is_some();
         if !self.backlog.begin_checkpoint(now, replies_wait, is_due) {
             return None;
@@ -59,6 +67,7 @@ impl Syncer {
 
     pub(crate) fn on_checkpointed(&mut self) {
         self.backlog.end_checkpoint();
+        self.waiting_blocks.on_saved();
     }
 
     /// Takes in the result of the oldest write.
@@ -153,6 +162,10 @@ impl Syncer {
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
         let (write, pivot) = self.backlog.end_write(stored.durable);
+        // Its blocks may have waited for most of an interval already.
+        if write == self.last_roll_write {
+            self.backlog.make_checkpoint_due();
+        }
         self.snap.on_written(stored, write, pivot);
     }
 
@@ -200,7 +213,10 @@ impl Syncer {
             Change::Healed(..) => self.healed_since.take().unwrap_or(now),
             _ => now,
         };
-        if let Change::Blocks { blocks, .. } | Change::RollForward(blocks, _) = &change {
+        if let Change::Blocks { blocks, .. }
+        | Change::Replay { blocks, .. }
+        | Change::RollForward(blocks, _) = &change
+        {
             self.pace.on_write(self.backlog.next_write(), blocks.len(), now);
         }
         self.backlog.begin_write(bytes, pivot, since);
