@@ -85,6 +85,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A join fetches its last blocks beside its last ranges](the-last-blocks-of-a-join.md)
 - [A crowd outlives its servers](outliving-the-servers.md)
 - [Heals on a full processor](heals-on-a-full-processor.md)
+- [Crowds that heal](crowds-that-heal.md)
 
 ### The chain
 

@@ -1,5 +1,7 @@
 # Heals on a full processor
 
+**Status: partly overturned.** The simulated network [now comes back sooner](crowds-that-heal.md#overloaded-servers). The real nodes have not been run again.
+
 Nodes that heal at once on a shared processor come back slowly, and eight on one small core [did not come back](crowds-on-many-machines.md#the-first-runs). Our guess was that lost passes bring a hurry, which adds load.
 **That guess was wrong, and nothing was changed.** Each figure is of one run, on a busy machine.
 

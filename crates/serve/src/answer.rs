@@ -8,14 +8,12 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, View};
-use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
-use larkspur_wire::{
-    Answer, DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response,
-};
+use larkspur_trie::{EMPTY_CODE, Path, Tree};
+use larkspur_wire::{Answer, Encoding, LARGE_ITEM_BYTES, LeafPacker, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::sink::{Lists, Sink};
-use crate::{RecentPieces, pieces, ranges};
+use crate::{RecentPieces, diffs, pieces, ranges};
 
 /// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
 ///
@@ -89,7 +87,10 @@ fn answer_on<S: Sink>(
             nodes(&view, paths, budget).map(Answer::from)
         }
         (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {
-            diffs(&view, *salt, sketches, budget).map(Answer::from)
+            diffs::at_root(&view, *salt, sketches, budget).map(Answer::from)
+        }
+        (Request::GetNamedDiffs { salt, sketches, hashes, .. }, _) => {
+            diffs::by_hash(&reader.sources(), *salt, sketches, hashes, budget).map(Answer::from)
         }
         (Request::GetByteCodes { hashes, bytes }, _) => {
             codes(reader, hashes, *bytes, budget).map(Answer::from)
@@ -178,36 +179,4 @@ fn outlines(
         }
     }
     Ok(Response::TrieNodes(outlines))
-}
-
-fn diffs(
-    view: &View,
-    salt: u8,
-    sketches: &[(Tree, Bytes)],
-    mut budget: Budget,
-) -> Result<Response, Error> {
-    let mut cursor = view.cursor();
-    let mut diffs = Vec::new();
-    for (tree, sketch) in sketches.iter().take(MAX_BLOBS) {
-        let mut encoded = Vec::new();
-        if let Ok(theirs) = Fingerprints::decode(sketch) {
-            let may_read = || {
-                budget.looked_up();
-                !budget.is_spent()
-            };
-            let diff = theirs.answer(&mut cursor, *tree, salt, may_read)?;
-            encoded = diff.encode(tree.kind(), theirs.path());
-            if encoded.len() > budget.bytes_left() + DIFF_OVERSHOOT_BYTES {
-                let top_only = theirs.answer(&mut cursor, *tree, salt, || false)?;
-                encoded = top_only.encode(tree.kind(), theirs.path());
-            }
-        }
-        budget.looked_up();
-        budget.add(encoded.len());
-        diffs.push(encoded.into());
-        if budget.is_spent() {
-            break;
-        }
-    }
-    Ok(Response::TrieDiffs(diffs))
 }

@@ -145,7 +145,10 @@ fn other_lookups(request: &Request, response: &Response) -> usize {
             nodes.len().max(asked.len().min(MAX_LOOKUPS)) * NODE_LOOKUPS
         }
         (_, Response::TrieNodes(nodes)) => nodes.len() * NODE_LOOKUPS,
-        (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) => {
+        (
+            Request::GetTrieDiffs { sketches, .. } | Request::GetNamedDiffs { sketches, .. },
+            Response::TrieDiffs(diffs),
+        ) => {
             let asked: usize = sketches.iter().zip(diffs).map(|((_, it), _)| it.len()).sum();
             let below = asked / SKETCH_BYTES_PER_LOOKUP + response.bytes() / DIFF_BYTES_PER_LOOKUP;
             diffs.len() * NODE_LOOKUPS + below.min(MAX_LOOKUPS)

@@ -80,6 +80,14 @@ impl<'a> Finder<'a> {
         }
     }
 
+    /// A cursor in a view that has all that is under a node.
+    pub(crate) fn cursor_with(
+        &mut self,
+        name: &NodeName,
+    ) -> Result<Option<&mut Cursor<'a>>, Error> {
+        Ok(self.stored(name)?.map(|_| self.candidates[0].cursor()))
+    }
+
     /// The next part of a span, in the order of keys.
     pub(crate) fn next(&mut self, walk: &mut Walk) -> Result<Part<'_, 'a>, Error> {
         while let Some((path, node)) = walk.open.pop() {

@@ -5,6 +5,7 @@
 
 mod answer;
 mod budget;
+mod diffs;
 mod finder;
 mod log;
 mod owed;

@@ -177,7 +177,10 @@ impl Entry {
             (Request::GetTrieNodes { paths, .. }, Response::TrieNodes(nodes)) => {
                 (Subject::Nodes, paths.iter().copied().zip(nodes).filter_map(node).collect())
             }
-            (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) => {
+            (
+                Request::GetTrieDiffs { sketches, .. } | Request::GetNamedDiffs { sketches, .. },
+                Response::TrieDiffs(diffs),
+            ) => {
                 let place = |(tree, sketch): &(Tree, Bytes)| {
                     Some((*tree, Fingerprints::decode(sketch).ok()?.path()))
                 };

@@ -45,6 +45,7 @@ pub struct Engine {
     cut_lists: CutLists,
     nearest: Nearest,
     hints: Hints,
+    heal_hints: Hints,
     pardons: Pardons,
     requests: Scheduler,
     rebuilder: Rebuilder,
@@ -81,6 +82,7 @@ impl Engine {
             peers: Peers::new(config.request_limit_bytes()),
             nearest: Nearest::new(config.network.root_interval),
             hints: Hints::default(),
+            heal_hints: Hints::of_a_heal(),
             pardons: Pardons::default(),
             rebuilder: Rebuilder::new(&config),
             requests: Scheduler::new(&config, chain.reader().clone()),
@@ -145,6 +147,7 @@ impl Engine {
         self.chain.review_hearing();
         self.chain.review_anchor();
         self.review_fellows();
+        self.share_heal();
         self.rebuild_nodes();
         self.advance_store();
         self.ask_witnesses();
@@ -240,6 +243,7 @@ impl Engine {
                 let nodes = self.requests.nodes().clone();
                 self.syncer = Some(Syncer::new(resume, carried, &self.config, &self.chain, nodes));
                 self.hints = Hints::default();
+                self.heal_hints = Hints::of_a_heal();
                 self.greet(Vec::from_iter(self.peers.iter().map(|(id, _)| id)));
             }
             (Event::Closed, _) => self.on_closed(),
@@ -255,7 +259,12 @@ impl Engine {
                 }
                 self.on_offers_changed();
             }
-            (Event::SpeaksLark3(peer), _) => self.chain.on_lark_3(peer),
+            (Event::SpeaksLark3(peer), _) => {
+                self.chain.on_lark_3(peer);
+                if let Some(peer) = self.peers.get_mut(peer) {
+                    peer.set_speaks_lark_3();
+                }
+            }
             (Event::HandshakeTime(peer, time), _) => {
                 if let Some(peer) = self.peers.get_mut(peer) {
                     peer.set_handshake_time(time);

@@ -80,6 +80,10 @@ impl HealNode {
         Some((*peer, self.decode(diff.as_ref()?).ok()?))
     }
 
+    fn sketch(&self, salt: u8) -> (Tree, Bytes) {
+        (self.target.tree, self.target.fingerprints(salt).encode().into())
+    }
+
     /// The paths that it takes in a `GetTrieNodes`.
     pub(crate) fn paths(&self) -> Vec<Path> {
         match self.disputed_diff() {
@@ -153,10 +157,18 @@ pub(crate) struct Capacity {
     pub sends_diffs: bool,
     /// Whether it is asked for a range in place of each node of a heal, because it speaks snap/2.
     pub heals_by_ranges: bool,
+    /// Whether it has lately been late with heals, as most servers have. It then gets few copies.
+    pub is_overloaded: bool,
+    /// Whether the nodes of a heal are gathered for it, since few large requests cost less than many small ones.
+    pub gathers: bool,
+    /// Whether it is a server that is left to the nodes which no fellow has healed.
+    pub is_scarce: bool,
     /// Whether it is among those to whom prefetches are entrusted.
     pub takes_prefetches: bool,
     /// What it has said that it can pass on.
     pub stock: Option<Arc<Stock>>,
+    /// The same, if it is healing to our pivot, and may have something new for us.
+    pub healed: Option<Arc<Stock>>,
     /// Whether it may be asked for any hash, and whether it had none of the last.
     pub answers_by_hash: bool,
     pub has_just_refused: bool,
@@ -246,6 +258,11 @@ pub(crate) trait TaskSource {
     /// Whether it trades with fellow joiners.
     fn is_sharing(&self) -> bool;
 
+    /// Whether it trades with peers that heal to the same pivot.
+    fn is_sharing_a_heal(&self) -> bool {
+        false
+    }
+
     /// Whether all of its free work, but for handovers, is [bulk](Task::is_bulk).
     fn has_only_bulk(&self) -> bool {
         false
@@ -261,6 +278,8 @@ pub(crate) enum Asked {
     Under(Box<Anchor>),
     /// As trees or nodes with these hashes, of which a joiner may have only some.
     ByHashes,
+    /// As diffs to the nodes with these hashes, of a peer that is healing too.
+    ByNamedDiffs,
     /// As the range under the one node of a heal.
     ByRange,
 }
@@ -343,6 +362,20 @@ impl Assignment {
         }
     }
 
+    /// How a peer that does not hold the pivot is asked for it, if it is for the nodes of a heal.
+    pub(crate) fn by_named_diffs(&self) -> Option<Request> {
+        let Task::Heal { salt, nodes, .. } = &self.task else { return None };
+        if self.is_by_hash() || nodes[0].dispute.is_some() {
+            return None;
+        }
+        Some(Request::GetNamedDiffs {
+            salt: *salt,
+            sketches: nodes.iter().map(|node| node.sketch(*salt)).collect(),
+            hashes: nodes.iter().map(|node| node.target.node.hash()).collect(),
+            bytes: self.budget_bytes as u64,
+        })
+    }
+
     /// How a snap/2 peer is asked for it, if it is a node of a heal: as the range under that node. The node is on the
     /// way to the range's first key, and so in its proof.
     pub(crate) fn by_range(&self) -> Option<Request> {
@@ -393,16 +426,8 @@ impl Assignment {
                     && nodes[0].dispute.is_none()
                     && self.pieces.is_empty() =>
             {
-                let salt = *salt;
-                let sketch = |HealNode { target, .. }: &HealNode| {
-                    (target.tree, target.fingerprints(salt).encode().into())
-                };
-                Request::GetTrieDiffs {
-                    root,
-                    salt,
-                    sketches: nodes.iter().map(sketch).collect(),
-                    bytes,
-                }
+                let sketches = nodes.iter().map(|node| node.sketch(*salt)).collect();
+                Request::GetTrieDiffs { root, salt: *salt, sketches, bytes }
             }
             Task::Heal { nodes, .. } => {
                 let places = |node: &HealNode| {

@@ -137,6 +137,7 @@ pub(crate) enum Subject {
     Piece,
     Trees,
     NamedNodes,
+    NamedDiffs,
     Outlines,
     Handovers,
     Ancestors,
@@ -157,6 +158,7 @@ impl Subject {
             | Self::Piece
             | Self::Trees
             | Self::NamedNodes
+            | Self::NamedDiffs
             | Self::Outlines
             | Self::Handovers
             | Self::Ancestors
@@ -224,6 +226,7 @@ const LARK: &[(u8, Code)] = &[
     (29, Code::Request(Subject::Outlines)),
     (40, Code::Request(Subject::Ancestors)),
     (41, Code::Response(Subject::Ancestors)),
+    (42, Code::Request(Subject::NamedDiffs)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -287,13 +290,16 @@ impl Raw {
 
     /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
     pub fn may_ask_a_joiner(&self) -> bool {
-        use Subject::{Ancestors, Blocks, Chunks, Codes, NamedNodes, Outlines, Piece, Trees};
+        use Subject::{
+            Ancestors, Blocks, Chunks, Codes, NamedDiffs, NamedNodes, Outlines, Piece, Trees,
+        };
         let Ok((Code::Request(subject), _)) = self.open() else { return false };
         matches!(
             subject,
             Piece
                 | Trees
                 | NamedNodes
+                | NamedDiffs
                 | Outlines
                 | Codes(Encoding::Packed)
                 | Blocks

@@ -123,6 +123,18 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// How subtrees that are named by their hashes differ from the asker's, by lark/3. The answer ends before the
+    /// first that the server lacks.
+    GetNamedDiffs {
+        /// Which byte of a hash is its fingerprint.
+        salt: u8,
+        /// As in [`Self::GetTrieDiffs`].
+        sketches: Vec<(Tree, Bytes)>,
+        /// The hash that is wanted at the path of each sketch.
+        hashes: Vec<B256>,
+        /// The soft limit.
+        bytes: u64,
+    },
     /// What the server's own copy of a tree has, whole or not, by lark/2. The answer has an encoded
     /// [`Outline`](larkspur_trie::Outline) in place of each trie node.
     GetOutlines {
@@ -202,6 +214,7 @@ impl Request {
             | Self::GetPiece { .. }
             | Self::GetTrees { .. }
             | Self::GetNodes { .. }
+            | Self::GetNamedDiffs { .. }
             | Self::GetOutlines { .. }
             | Self::GetHandovers { .. }
             | Self::GetAncestors { .. }
@@ -211,7 +224,13 @@ impl Request {
 
     /// Whether it names leaves or trie nodes by a hash. A node that is still joining may answer those.
     pub fn is_for_pieces(&self) -> bool {
-        matches!(self, Self::GetPiece { .. } | Self::GetTrees { .. } | Self::GetNodes { .. })
+        matches!(
+            self,
+            Self::GetPiece { .. }
+                | Self::GetTrees { .. }
+                | Self::GetNodes { .. }
+                | Self::GetNamedDiffs { .. }
+        )
     }
 
     /// Whether it is one of those that are answered with leaves.
@@ -231,6 +250,7 @@ impl Request {
         | Self::GetPiece { bytes, .. }
         | Self::GetTrees { bytes, .. }
         | Self::GetNodes { bytes, .. }
+        | Self::GetNamedDiffs { bytes, .. }
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAncestors { bytes, .. }
@@ -244,7 +264,7 @@ impl Request {
         let limit = usize::try_from(self.bytes()).unwrap_or(usize::MAX).min(MAX_MESSAGE_BYTES);
         let most = match self {
             // Their limit is on the bytes as they are sent, to which only lengths and the id are added.
-            Self::GetTrieDiffs { sketches, .. } => {
+            Self::GetTrieDiffs { sketches, .. } | Self::GetNamedDiffs { sketches, .. } => {
                 limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)
             }
             Self::GetHandovers { .. } => 2 * limit + MAX_HANDOVER_BYTES,
@@ -298,6 +318,7 @@ impl Request {
         | Self::GetPiece { bytes, .. }
         | Self::GetTrees { bytes, .. }
         | Self::GetNodes { bytes, .. }
+        | Self::GetNamedDiffs { bytes, .. }
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAncestors { bytes, .. }
@@ -326,6 +347,10 @@ impl Request {
             | Self::GetAccessLists { hashes, .. } => hashes.truncate(kept(hashes.len())),
             Self::GetTrieNodes { paths, .. } => paths.truncate(kept(paths.len())),
             Self::GetTrieDiffs { sketches, .. } => sketches.truncate(kept(sketches.len())),
+            Self::GetNamedDiffs { sketches, hashes, .. } => {
+                sketches.truncate(kept(sketches.len()));
+                hashes.truncate(sketches.len());
+            }
             Self::GetTrees { trees, .. } => trees.truncate(kept(trees.len())),
             Self::GetNodes { nodes, keys, .. } if keys.is_empty() => {
                 nodes.truncate(kept(nodes.len()));
@@ -354,6 +379,7 @@ impl Request {
             Self::GetPiece { .. } => Subject::Piece,
             Self::GetTrees { .. } => Subject::Trees,
             Self::GetNodes { .. } => Subject::NamedNodes,
+            Self::GetNamedDiffs { .. } => Subject::NamedDiffs,
             Self::GetOutlines { .. } => Subject::Outlines,
             Self::GetHandovers { .. } => Subject::Handovers,
             Self::GetAncestors { .. } => Subject::Ancestors,
@@ -391,6 +417,11 @@ impl Request {
                 Self::GetNodes { nodes, keys, .. } => {
                     put_list(out, |out| nodes.iter().for_each(|it| pieces::put_name(it, out)));
                     keys.encode(out);
+                }
+                Self::GetNamedDiffs { salt, sketches, hashes, .. } => {
+                    salt.encode(out);
+                    put_list(out, |out| put_sketch_sets(sketches, out));
+                    hashes.encode(out);
                 }
                 Self::GetOutlines { tree, paths, .. } => {
                     pieces::put_tree(*tree, out);
@@ -472,6 +503,12 @@ impl Request {
             Subject::NamedNodes => Self::GetNodes {
                 nodes: fields.list()?.take(MAX_ITEMS, pieces::name)?,
                 keys: fields.list()?.take(MAX_ITEMS, Reader::item)?,
+                bytes: fields.item()?,
+            },
+            Subject::NamedDiffs => Self::GetNamedDiffs {
+                salt: fields.item()?,
+                sketches: sketch_sets(fields.list()?, &raw.payload)?,
+                hashes: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 bytes: fields.item()?,
             },
             Subject::Outlines => Self::GetOutlines {

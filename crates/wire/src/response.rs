@@ -106,7 +106,9 @@ impl Response {
             Request::GetTrieNodes { .. }
             | Request::GetNodes { .. }
             | Request::GetOutlines { .. } => Self::TrieNodes(Vec::new()),
-            Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
+            Request::GetTrieDiffs { .. } | Request::GetNamedDiffs { .. } => {
+                Self::TrieDiffs(Vec::new())
+            }
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
@@ -274,7 +276,11 @@ impl Response {
             Subject::Codes(Encoding::Snap) => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             // These are answered with the messages above.
-            Subject::Piece | Subject::Trees | Subject::NamedNodes | Subject::Outlines => {
+            Subject::Piece
+            | Subject::Trees
+            | Subject::NamedNodes
+            | Subject::NamedDiffs
+            | Subject::Outlines => {
                 return Err(Malformed);
             }
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),

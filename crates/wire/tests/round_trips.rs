@@ -72,7 +72,11 @@ fn requests() -> impl Strategy<Value = Request> {
             4 => {
                 let sketch = |(tree, path): (Tree, Path)| (tree, path.to_compact().into());
                 let sketches = paths.into_iter().flatten().map(sketch).collect();
-                Request::GetTrieDiffs { root, salt: bytes as u8, sketches, bytes }
+                if bytes % 2 == 0 {
+                    Request::GetTrieDiffs { root, salt: bytes as u8, sketches, bytes }
+                } else {
+                    Request::GetNamedDiffs { salt: bytes as u8, sketches, hashes, bytes }
+                }
             }
             6 => {
                 let indices = root.iter().map(|byte| usize::from(*byte)).collect();
@@ -246,6 +250,12 @@ fn every_kind_of_long_request_is_cut_to_what_a_joiner_takes() {
             root,
             salt: 0,
             sketches: vec![(tree, vec![1; 99].into()); count],
+            bytes,
+        },
+        Request::GetNamedDiffs {
+            salt: 0,
+            sketches: vec![(tree, vec![1; 99].into()); count],
+            hashes: hashes.clone(),
             bytes,
         },
         Request::GetTrees { trees: vec![(hash, hash); count], bytes },

@@ -30,6 +30,12 @@ pub fn check_pieces(request: &Request, response: &Response) -> Result<(), Forger
         (Request::GetNodes { nodes, keys, .. }, Response::TrieNodes(items)) => {
             verify_named_nodes(nodes, keys, &items).map(drop)
         }
+        // Only the asker's own store can check a diff.
+        (Request::GetNamedDiffs { hashes, .. }, Response::TrieDiffs(diffs))
+            if diffs.len() <= hashes.len() =>
+        {
+            Ok(())
+        }
         _ => Err(Forgery::Surplus),
     }
 }

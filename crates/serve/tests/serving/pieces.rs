@@ -6,8 +6,9 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_serve::{RecentPieces, answer_while_joining};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{
-    Anchor, Kind, Node, NodeName, NodeRef, Path, Proven, ProvenNodes, Span, Tree, VerifiedNodes,
-    encode_branch, verify_named_nodes, verify_piece, verify_storage_piece, verify_trees,
+    Anchor, Kind, Node, NodeName, NodeRef, Path, Proven, ProvenNodes, Sketch, Span, Tree,
+    VerifiedNodes, encode_branch, verify_named_nodes, verify_piece, verify_storage_piece,
+    verify_trees,
 };
 use larkspur_wire::{Encoding, Request, Response};
 use tempfile::TempDir;
@@ -320,4 +321,49 @@ fn a_walk_ends_even_if_a_few_nodes_stand_for_countless_ones_without_a_leaf() {
     // A walk to the end would open a million nodes, and find that the span is empty.
     let request = Request::GetPiece { node: top.name(), span: Span::ALL, bytes: ROOMY };
     assert!(joiner.serve(&request).is_refusal());
+}
+
+/// A request for all that is under each of these nodes of the accounts, by an asker that has nothing.
+fn named_diffs(nodes: &[(Path, B256)]) -> Request {
+    let sketch = |path| (Tree::Accounts, Sketch::default().fingerprints(path, 0).encode().into());
+    let (sketches, hashes) = nodes.iter().map(|(path, hash)| (sketch(*path), *hash)).unzip();
+    Request::GetNamedDiffs { salt: 0, sketches, hashes, bytes: ROOMY }
+}
+
+/// The path and the hash of each child of the top node of the accounts.
+fn top_children(world: &World) -> Vec<(Path, B256)> {
+    let paths = vec![Some((Tree::Accounts, Path::ROOT))];
+    let top =
+        world.nodes_or_codes(&Request::GetTrieNodes { root: world.root(), paths, bytes: ROOMY });
+    let Ok(Node::Inner(children)) = Node::decode(Kind::Account, Path::ROOT, &top[0]) else {
+        panic!()
+    };
+    children.into_iter().map(|(path, node)| (path, node.hash())).collect()
+}
+
+#[test]
+fn diffs_by_hash_equal_those_by_root_and_end_before_a_node_that_the_server_lacks() {
+    let world = World::new(&[0; 600]);
+    let mut nodes = top_children(&world);
+    let Request::GetNamedDiffs { sketches, .. } = named_diffs(&nodes) else { panic!() };
+    let by_root = Request::GetTrieDiffs { root: world.root(), salt: 0, sketches, bytes: ROOMY };
+    let Response::TrieDiffs(diffs) = world.serve(&by_root) else { panic!() };
+    assert_eq!(diffs.len(), 16);
+    assert_eq!(world.serve(&named_diffs(&nodes)), Response::TrieDiffs(diffs.clone()));
+    nodes[5].1 = nodes[6].1;
+    assert_eq!(world.serve(&named_diffs(&nodes)), Response::TrieDiffs(diffs[..5].to_vec()));
+    assert!(world.serve(&named_diffs(&[(Path::ROOT, world.root())])).is_refusal());
+}
+
+#[test]
+fn a_partial_store_sends_a_diff_by_hash_only_where_its_own_trie_has_that_node() {
+    let world = World::new(&[0; 600]);
+    let (nodes, top) = (top_children(&world), NodeName::top(Tree::Accounts, world.root()));
+    let mut joiner = Joiner::sharing(&world, world.root());
+    joiner.piece(&world, top, nodes[0].0.span(), ROOMY).unwrap();
+    let first = world.serve(&named_diffs(&nodes[..1]));
+    let alone = joiner.serve(&named_diffs(&nodes));
+    assert!(alone.is_refusal() || alone == first, "{alone:?}");
+    joiner.piece(&world, top, nodes[2].0.span(), ROOMY).unwrap();
+    assert_eq!(joiner.serve(&named_diffs(&nodes)), first);
 }

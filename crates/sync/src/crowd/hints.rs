@@ -40,6 +40,8 @@ pub(crate) struct Offer {
 /// What our fellows have been told.
 #[derive(Debug, Default)]
 pub(crate) struct Hints {
+    /// Whether they are of a heal, and not of a join.
+    is_healing: bool,
     pivot: Option<u64>,
     told: Parts,
     listeners: BTreeSet<PeerId>,
@@ -51,6 +53,10 @@ pub(crate) struct Hints {
 }
 
 impl Hints {
+    pub(crate) fn of_a_heal() -> Self {
+        Self { is_healing: true, ..Self::default() }
+    }
+
     pub(crate) fn are_due(&self, now: Duration) -> bool {
         now >= self.next_at && !self.sent.is_overdrawn(BUDGET, now)
     }
@@ -75,7 +81,7 @@ impl Hints {
         self.told_at = now;
         let mut messages = Vec::new();
         let changes = self.changes(offer);
-        if changes != Self::greeting() {
+        if changes != self.empty() {
             let raw = Gossip::Have(changes).encode();
             self.sent.spend(raw.payload.len() + FRAME_BYTES, BUDGET, now);
             messages.extend(fellows.intersection(&self.listeners).map(|it| (*it, raw.clone())));
@@ -95,7 +101,8 @@ impl Hints {
         }
         let cells = vec![(Part::ACCOUNTS, Cells::ALL), (Part::PAID, Cells::ALL)];
         let raw = Gossip::Have(Have { pivot: Some(number), cells, ..Have::default() }).encode();
-        std::mem::take(self).listeners.into_iter().map(|peer| (peer, raw.clone())).collect()
+        let told = std::mem::replace(self, Self { is_healing: self.is_healing, ..Self::default() });
+        told.listeners.into_iter().map(|peer| (peer, raw.clone())).collect()
     }
 
     /// What a joiner says to each new peer, so that other joiners know it for one.
@@ -103,8 +110,12 @@ impl Hints {
         Have { is_joining: true, ..Have::default() }
     }
 
+    fn empty(&self) -> Have {
+        Have { is_joining: !self.is_healing, ..Have::default() }
+    }
+
     fn changes(&mut self, Offer { pivot, cells, finished, fetching }: Offer) -> Have {
-        let mut have = Have { whole: finished, fetching, ..Self::greeting() };
+        let mut have = Have { whole: finished, fetching, ..self.empty() };
         have.whole.truncate(MAX_FINISHED);
         have.fetching.truncate(MAX_PARTS);
         if self.pivot.replace(pivot) != Some(pivot) {
@@ -128,7 +139,7 @@ impl Hints {
             pivot: self.pivot,
             cells: self.told.partial().take(MAX_PARTS).collect(),
             whole: self.told.whole().collect(),
-            ..Self::greeting()
+            ..self.empty()
         }
     }
 }

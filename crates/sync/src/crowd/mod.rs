@@ -91,7 +91,7 @@ impl Crowd {
     }
 }
 
-fn union(stocks: &[Arc<Stock>], cells: impl Fn(&Stock) -> Cells) -> Cells {
+pub(crate) fn union(stocks: &[Arc<Stock>], cells: impl Fn(&Stock) -> Cells) -> Cells {
     let mut all = Cells::NONE;
     for stock in stocks {
         all = all | cells(stock);

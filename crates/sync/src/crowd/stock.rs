@@ -166,7 +166,7 @@ impl Stock {
     }
 
     /// Those, and the ones that it is fetching.
-    pub(super) fn covered(&self, item: Item) -> Cells {
+    pub(crate) fn covered(&self, item: Item) -> Cells {
         self.held(item) | recent(&self.fetching, item.part.versions())
     }
 }

@@ -117,9 +117,7 @@ impl Engine {
         let complete = syncer.is_complete();
         // A node that has been away is complete and soon has a fresh header, but needs peers all
         // the same.
-        let oldest_fresh_ms =
-            self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
-        let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
+        let is_stale = self.is_stale();
         let quiet = self.config.network.root_interval * QUIET_ROOTS;
         let is_behind = is_stale || waited > quiet;
         let chain = &self.chain;

@@ -28,9 +28,46 @@ impl Engine {
         if have.is_joining && self.peers[from].stock().is_none() && !self.is_joining() {
             self.actions.push(Action::Send(from, Gossip::Have(Have::default()).encode()));
         }
-        // Only a joiner has a use for the hints themselves.
+        // A node that has joined has a use only for the hints of heals, and only while it may need a heal itself.
         let has_joined = self.syncer.as_ref().is_some_and(|syncer| syncer.base().is_some());
-        self.peers[from].on_have(if has_joined { Have::default() } else { have }, self.clock.now());
+        let is_useful = !has_joined || (!have.is_joining && self.is_stale());
+        if let Some(syncer) = self.syncer.as_mut().filter(|_| has_joined && have.pivot.is_some()) {
+            syncer.reconsider_pivot();
+        }
+        self.peers[from].on_have(if is_useful { have } else { Have::default() }, self.clock.now());
+    }
+
+    /// Whether the store has been complete, and that root is no longer fresh.
+    pub(super) fn is_stale(&self) -> bool {
+        let max_age_ms = self.config.max_age().as_millis() as u64;
+        let base = self.syncer.as_ref().and_then(|syncer| syncer.base());
+        base.is_some_and(|base| base.timestamp_ms < self.clock.unix_ms().saturating_sub(max_age_ms))
+    }
+
+    /// Has the heal of a stale store trade with those of its peers. See `snap/heal/fellows.rs`.
+    pub(super) fn share_heal(&mut self) {
+        let (shares, now) = (self.config.packed && self.is_stale(), self.clock.now());
+        let Some(syncer) = &mut self.syncer else { return };
+        let mut messages = Vec::new();
+        if let Some(pivot) = syncer.snap().heal().pivot().filter(|_| shares) {
+            let good = self.peers.all().filter(|peer| peer.conduct().is_good());
+            syncer.set_heal_fellows(good.filter_map(|it| it.healed_at(pivot)).cloned().collect());
+            if self.heal_hints.are_due(now) {
+                let server_time = self.peers.reply_time(Source::Server);
+                self.peers.iter_mut().for_each(|(_, peer)| peer.age_stock(server_time, now));
+                let listeners = self.peers.iter().filter(|(_, peer)| peer.may_heal_to(pivot));
+                let listeners = BTreeSet::from_iter(listeners.map(|(id, _)| id));
+                // Hints cost messages, and gain nothing while each heal has a server to itself.
+                let servers = self.peers.all().filter(|it| it.holdings().has_root(pivot.number));
+                let is_crowd = listeners.len() > servers.count();
+                let offer = if is_crowd { syncer.heal_offer() } else { None };
+                messages = self.heal_hints.tell(listeners, offer, false, now);
+            }
+        } else if let Some(base) = syncer.base().filter(|_| syncer.is_complete()) {
+            messages = self.heal_hints.finish(base.number);
+        }
+        messages.retain(|(peer, _)| self.peers.get(*peer).is_some());
+        self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }
 
     /// Leaves the newest block to the nearest peers for a while, unless we are behind.

@@ -60,6 +60,7 @@ impl Engine {
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
             // A fellow's answer is about pieces, and not about a root.
             _ if assignment.is_by_hash() && !peer.holdings().has_root(pivot.number) => {}
+            _ if reply.is_for_named_diffs() => {}
             // An answer is empty also if the first prefetch was of an account that has gone.
             (_, Task::Prefetch { .. }) => {}
             (Verdict::Refusal, _) => {

@@ -119,7 +119,7 @@ impl Verify {
     fn known(&self) -> &[(B256, Bytes)] {
         match &self.asked {
             Asked::Plainly(known) => known,
-            Asked::Under(_) | Asked::ByHashes | Asked::ByRange => &[],
+            Asked::Under(_) | Asked::ByHashes | Asked::ByNamedDiffs | Asked::ByRange => &[],
         }
     }
 
@@ -208,7 +208,7 @@ impl Verify {
                     verify_storage_piece(anchor, *span, slots, &counts, &proof)?
                 }
                 Asked::ByHashes => verify_trees(trees, slots, &counts, &proof)?,
-                Asked::Plainly(_) | Asked::ByRange => {
+                Asked::Plainly(_) | Asked::ByNamedDiffs | Asked::ByRange => {
                     let span = storage_span(*span);
                     let proven = verify_storage(trees, span, slots, &counts, &proof)?;
                     refuse_surplus(&proven, span, &proof)?;

@@ -15,6 +15,9 @@ const MAX_REST: Duration = Duration::from_secs(2);
 /// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A late answer to a heal is remembered for this long, in which a starved server is asked a dozen times.
+const LATE_HEAL_MEMORY: Duration = Duration::from_secs(30);
+
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;
 
@@ -35,6 +38,8 @@ pub(crate) struct Conduct {
     rest: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
+    /// When it last gave a true answer to a heal after the deadline.
+    late_heal_at: Option<Duration>,
     /// Requests that we have forgotten, and whose replies are therefore no offence.
     abandoned: usize,
     /// How many true answers with storage it owes for those that did not match.
@@ -65,6 +70,14 @@ impl Conduct {
 
     pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
         self.late_since = since;
+    }
+
+    pub(crate) fn on_late_heal(&mut self, now: Duration) {
+        self.late_heal_at = Some(now);
+    }
+
+    pub(crate) fn has_lately_healed_late(&self, now: Duration) -> bool {
+        self.late_heal_at.is_some_and(|at| now < at + LATE_HEAL_MEMORY)
     }
 
     pub(crate) fn on_success(&mut self) {

@@ -124,6 +124,10 @@ impl Holdings {
         self.chunks = Some(chunks);
     }
 
+    pub(super) fn has_announced_chunks(&self) -> bool {
+        self.chunks.is_some()
+    }
+
     pub(crate) fn handovers_from(&self) -> Option<u64> {
         self.handovers_from
     }

@@ -50,6 +50,7 @@ pub(crate) struct Peer {
     serves_lists: bool,
     /// Whether it speaks snap/2 in place of snap/1, and so sends trie nodes only in the proofs of ranges.
     speaks_snap_2: bool,
+    speaks_lark_3: bool,
     pace: Pace,
     admission: Admission,
     arrival: Arrival,
@@ -99,6 +100,7 @@ impl Peer {
             searched_until: Duration::ZERO,
             serves_lists: false,
             speaks_snap_2: false,
+            speaks_lark_3: false,
             pace: Pace::new(request_limit_bytes),
             admission: Admission::default(),
             arrival: Arrival::default(),
@@ -188,6 +190,10 @@ impl Peer {
 
     pub(crate) fn set_speaks_snap_2(&mut self) {
         self.speaks_snap_2 = true;
+    }
+
+    pub(crate) fn set_speaks_lark_3(&mut self) {
+        self.speaks_lark_3 = true;
     }
 
     pub(crate) fn speaks_snap_2(&self) -> bool {
@@ -436,6 +442,10 @@ impl Peer {
             heals_by_ranges: self.speaks_snap_2,
             takes_prefetches: false,
             stock: self.stock.clone().filter(|_| !self.is_suspended),
+            healed: None,
+            is_overloaded: false,
+            gathers: false,
+            is_scarce: false,
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),
             source: self.source(),

@@ -92,6 +92,8 @@ pub(super) struct PivotInputs<'a> {
     pub seconds_left: f64,
     /// Present if the download is shared with fellow joiners.
     pub shared: Option<Download>,
+    /// Whether a heal may go back to the pivot of peers that heal too.
+    pub may_join_other_heals: bool,
     pub headers: &'a Headers,
     pub peers: &'a Peers,
     pub now: Duration,
@@ -217,8 +219,12 @@ impl PivotSelector {
         let is_behind = inputs.healed_from.is_some_and(|it| !half_fresh.admits(it, inputs.unix_ms));
         let chosen = self.choose(inputs.pivot, inputs.passes_lost, is_behind, &candidates);
         let choice = chosen.filter(|pivot| pivot.number >= floor);
-        let Some(download) = inputs.shared else { return choice };
         let needed = QUORUM_TO_MOVE * most_votes(candidates.iter());
+        let Some(download) = inputs.shared else {
+            let eligible = candidates.iter().filter(|it| it.is_young && it.votes >= needed);
+            let mut older = eligible.map(|it| it.pivot).take_while(|it| Some(*it) < choice);
+            return older.find(|it| it.number >= floor && self.can_join(*it, inputs)).or(choice);
+        };
         let have_a_say = are_young || (download.has_run_dry && !candidates.is_empty());
         let holds = |pivot| {
             have_a_say.then(|| candidates.iter().any(|it| it.pivot == pivot && it.votes >= needed))
@@ -232,6 +238,14 @@ impl PivotSelector {
             download,
             &Votes { choice, holds: &holds, is_fresh: &is_fresh, floor: floor.max(inputs.lowest) },
         )
+    }
+
+    /// Whether a heal may go back to `pivot`, and would find other heals there.
+    fn can_join(&self, pivot: Pivot, inputs: PivotInputs<'_>) -> bool {
+        let header = inputs.headers.get(pivot.number);
+        inputs.may_join_other_heals
+            && header.is_some_and(|it| self.freshness.admits(it, inputs.unix_ms))
+            && inputs.peers.all().any(|peer| peer.healed_at(pivot).is_some())
     }
 
     /// The least number for a pivot, so that no block that has been applied is fetched again.

@@ -89,6 +89,11 @@ impl Attempt {
         self.started
     }
 
+    /// Whether it has taken `factor` times as long as its deadline allowed.
+    pub(super) fn has_outlasted(&self, factor: u32, now: Duration) -> bool {
+        now > self.started + (self.deadline - self.started) * factor
+    }
+
     pub(super) fn holders(&self) -> impl ExactSizeIterator<Item = PeerId> {
         self.holders.iter().map(|(peer, _)| *peer)
     }

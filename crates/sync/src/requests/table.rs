@@ -33,6 +33,8 @@ pub(super) struct Request {
     pub others_open: usize,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
+    /// When it is late by rule 3 of the dispatch, without any exception.
+    pub usual_deadline: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
     pub is_set_aside: bool,
     /// Whether it was for a store that has been closed since, so that its reply is dropped.
@@ -60,6 +62,10 @@ impl Reply {
 
     pub(crate) fn assignment(&self) -> &Assignment {
         &self.request.assignment
+    }
+
+    pub(crate) fn is_for_named_diffs(&self) -> bool {
+        matches!(self.request.asked, Asked::ByNamedDiffs)
     }
 
     /// When its request was sent.

@@ -119,7 +119,7 @@ impl Rates {
 
     /// Whether requests queue at the servers and not at the fellows. Those must be delivering more than the servers could,
     /// so no claim of theirs can slow the join.
-    fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
+    pub(super) fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
         let [_, far, near] = &self.present;
         peers.reply_time(Source::Server) > QUEUED_REPLY_TIME
             && !peers.are_fellows_busy()

@@ -64,8 +64,8 @@ impl SnapSync {
         // Nobody may have the one until the other has made some peer whole.
         let (heal, debts) = (&mut self.heal, &mut self.debts);
         let assignment = match self.sharing.rng.random() {
-            true => heal.take(&peer, false).or_else(|| debts.take(&peer)),
-            false => debts.take(&peer).or_else(|| heal.take(&peer, false)),
+            true => heal.take(&peer, false, debts).or_else(|| debts.take(&peer)),
+            false => debts.take(&peer).or_else(|| heal.take(&peer, false, debts)),
         };
         let assignment = assignment.or_else(|| self.take_accounts_by_hash(pivot, &peer))?;
         Some(Assignment { is_for_any_peer: true, ..assignment })

@@ -44,6 +44,8 @@ pub(super) struct Frontier {
     /// The same for disputed nodes, which cannot share a request with the others.
     disputed: BTreeSet<Place>,
     closed: u64,
+    /// Present if nodes are not taken in the order of their keys. See [`Self::shuffle`].
+    first_byte: Option<u8>,
 }
 
 #[derive(Debug)]
@@ -61,12 +63,35 @@ impl Frontier {
         !self.free.is_empty() || !self.disputed.is_empty()
     }
 
+    /// Whether the free nodes would not fill a request for `count`, and more than as many are on their way.
+    pub(super) fn is_trickling(&self, count: usize) -> bool {
+        self.disputed.is_empty() && self.free.len() < count.min(self.open.len() / 2)
+    }
+
+    pub(super) fn has_disputed(&self) -> bool {
+        !self.disputed.is_empty()
+    }
+
     pub(super) fn are_all_free(&self) -> bool {
         self.has_free() && self.free.len() == self.open.len()
     }
 
     pub(super) fn closed(&self) -> u64 {
         self.closed
+    }
+
+    /// Has accounts and their storage be taken in the order of their first bytes XOR `first_byte`. Two passes with different
+    /// bytes then work on different subtrees until they have, between them, finished the least one that has both.
+    pub(super) fn shuffle(&mut self, first_byte: u8) {
+        self.first_byte = Some(first_byte);
+    }
+
+    pub(super) fn is_shuffled(&self) -> bool {
+        self.first_byte.is_some()
+    }
+
+    pub(super) fn places(&self) -> impl Iterator<Item = &Place> {
+        self.open.keys()
     }
 
     /// Whether the pass has yet to sketch its first node.
@@ -139,7 +164,10 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
+        pop_first(&mut self.unread, NODES_PER_JOB, self.first_byte, |_| true)
+            .into_iter()
+            .map(missing)
+            .collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -176,11 +204,26 @@ impl Frontier {
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
+        let places = pop_first(set, most, self.first_byte, suitable);
+        self.nodes_at(places)
+    }
+
+    /// The same, of the nodes that are not disputed.
+    pub(super) fn take_undisputed(
+        &mut self,
+        most: usize,
+        suitable: impl FnMut(&Place) -> bool,
+    ) -> Vec<HealNode> {
+        let places = pop_first(&mut self.free, most, self.first_byte, suitable);
+        self.nodes_at(places)
+    }
+
+    fn nodes_at(&self, places: Vec<Place>) -> Vec<HealNode> {
         let sketched = |place| match &self.open[&place] {
             Open::Sketched(node) => node.clone(),
             Open::Unsketched(_) => unreachable!("a free node has a sketch"),
         };
-        pop_first(set, most, suitable).into_iter().map(sketched).collect()
+        places.into_iter().map(sketched).collect()
     }
 
     /// Closes the free roots of the storage trees of which we have only a few leaves, and returns their accounts.
@@ -225,8 +268,22 @@ impl Frontier {
 fn pop_first(
     places: &mut BTreeSet<Place>,
     most: usize,
+    first_byte: Option<u8>,
     mut is_taken: impl FnMut(&Place) -> bool,
 ) -> Vec<Place> {
+    if let Some(byte) = first_byte {
+        let mut first = Vec::from_iter(places.iter().filter(|place| is_taken(place)).copied());
+        first.sort_by_key(|(tree, path)| match tree.account() {
+            // Passes that meet in one tree have bytes that differ only in their last bits.
+            Some(account) => (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits()),
+            None => (path.first_key()[0] ^ byte, true, 0),
+        });
+        first.truncate(most);
+        for place in &first {
+            places.remove(place);
+        }
+        return first;
+    }
     let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., &mut is_taken).take(most).collect();
     first.extend(places.extract_if(..FIRST_STORAGE, is_taken).take(most - first.len()));
     first

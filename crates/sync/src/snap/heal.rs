@@ -8,6 +8,7 @@
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
+mod fellows;
 mod requests;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use larkspur_trie::{
 };
 use larkspur_wire::PeerId;
 
+use self::fellows::Fellows;
 use super::debts::DebtQueue;
 use super::frontier::{Frontier, ROOT};
 use super::known::KnownNodes;
@@ -82,6 +84,7 @@ struct Pass {
     awaited_write: Option<u64>,
     /// What the store will have once a write is done.
     progress: Option<PassProgress>,
+    fellows: Fellows,
 }
 
 /// Where a pass had got to when it last handed out its healed leaves.
@@ -92,6 +95,8 @@ struct PassProgress {
     write: u64,
     /// The account keys in which the pass had nothing left to change.
     passed: Gaps,
+    /// Where its own write puts leaves.
+    written: Vec<(Tree, Span)>,
     is_finished: bool,
 }
 
@@ -187,6 +192,7 @@ impl Heal {
             unwritten_bytes: 0,
             awaited_write: None,
             progress: None,
+            fellows: Fellows::default(),
         });
         match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
             _ if is_equal => {}
@@ -260,6 +266,7 @@ impl Heal {
         pass.progress = Some(PassProgress {
             write: backlog.next_write() - u64::from(healed.is_none()),
             passed: pass.accounts_passed(),
+            written: healed.iter().flat_map(|it| &it.spans).map(HealedSpan::place).collect(),
             is_finished: pass.frontier.len() == 0,
         });
         self.catch_up(accounts, debts, backlog);
@@ -479,7 +486,8 @@ impl Pass {
     /// The account keys in which it has nothing left to change. Fellows answer in no order, and one node that
     /// none of them has yet must not hold up all accounts after it.
     fn accounts_passed(&self) -> Gaps {
-        if self.scope == Scope::Held && self.frontier.len() <= MAX_HURRIED_NODES {
+        let is_unordered = self.scope == Scope::Held || self.frontier.is_shuffled();
+        if is_unordered && self.frontier.len() <= MAX_HURRIED_NODES {
             return without(Gaps::all(), self.frontier.spans(Tree::Accounts));
         }
         let mut passed = Gaps::default();

@@ -1,11 +1,13 @@
 //! Handing out work to peers, and freeing what they have not done.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use alloy_primitives::B256;
 
 use super::SnapSync;
 use super::stranded::NO_PASS;
+use crate::crowd::{Offer, Stock};
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 impl SnapSync {
@@ -19,8 +21,11 @@ impl SnapSync {
             // Nobody is offered anything after the last pass, so that can go by diffs.
             let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));
             let is_hurried = self.is_hurried();
-            let diffs = is_server.then(|| self.heal.take(peer, is_hurried)).flatten();
+            let diffs = is_server.then(|| self.heal.take(peer, is_hurried, &self.debts)).flatten();
             return diffs.or_else(|| self.take_piece(peer, crowd));
+        }
+        if let Some(healed) = &peer.healed {
+            return self.heal.take_from_fellow(peer, healed, &self.debts);
         }
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
         // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
@@ -33,8 +38,8 @@ impl SnapSync {
             heal.give_up_small_trees(debts);
         }
         let assignment = match is_heals_turn {
-            true => heal.take(peer, is_hurried).or_else(|| debts.take(peer)),
-            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried)),
+            true => heal.take(peer, is_hurried, debts).or_else(|| debts.take(peer)),
+            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried, debts)),
         };
         if let Some(assignment) = assignment {
             self.is_heals_turn =
@@ -46,6 +51,15 @@ impl SnapSync {
         }
         let (span, expected) = self.accounts.take(peer.bytes)?;
         Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
+    }
+
+    /// See [`Heal::set_fellows`](super::Heal::set_fellows).
+    pub(crate) fn set_heal_fellows(&mut self, stocks: Vec<Arc<Stock>>, first_byte: u8) {
+        self.heal.set_fellows(stocks, first_byte);
+    }
+
+    pub(crate) fn heal_offer(&mut self) -> Option<Offer> {
+        self.heal.offer(&self.accounts, &self.debts)
     }
 
     /// Notes that one of our `peers` has refused `task`.

@@ -188,7 +188,9 @@ impl Kind {
             Request::GetOutlines { paths, .. } => (Self::Nodes, paths.len() as u32),
             Request::GetByteCodes { hashes, .. } => (Self::Codes, hashes.len() as u32),
             Request::GetTrieNodes { paths, .. } => (Self::Nodes, paths.len() as u32),
-            Request::GetTrieDiffs { sketches, .. } => (Self::Nodes, sketches.len() as u32),
+            Request::GetTrieDiffs { sketches, .. } | Request::GetNamedDiffs { sketches, .. } => {
+                (Self::Nodes, sketches.len() as u32)
+            }
             Request::GetBlocks { count, .. } => (Self::Blocks, *count),
             Request::GetAccessLists { hashes, .. } => (Self::Blocks, hashes.len() as u32),
             // A node that lacks a handover or a link can take no block, so a gang treats them alike.

@@ -56,6 +56,10 @@ pub fn first_item(request: &Request) -> Request {
         | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
         Request::GetTrieNodes { paths, .. } => paths.truncate(1),
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
+        Request::GetNamedDiffs { sketches, hashes, .. } => {
+            sketches.truncate(1);
+            hashes.truncate(1);
+        }
         Request::GetOutlines { paths, .. } => paths.truncate(1),
         Request::GetTrees { trees, .. } => trees.truncate(1),
         Request::GetNodes { nodes, keys, .. } => {

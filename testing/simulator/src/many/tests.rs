@@ -1,6 +1,7 @@
 mod crowds;
 mod dead_server;
 mod few_fellows;
+mod shared_heals;
 
 use std::time::Duration;
 

@@ -8,6 +8,7 @@ use larkspur_wire::Have;
 use super::Peer;
 use crate::crowd::{Piece, Source, Stock};
 use crate::peers::BUSY_REPLY_TIME;
+use crate::task::Pivot;
 
 /// A fellow that has had nothing new and has sent nothing for this long may as well be replaced.
 const IDLE_TIME: Duration = Duration::from_secs(5);
@@ -42,6 +43,21 @@ impl Peer {
     /// pivot, though it may announce only later roots.
     pub(crate) fn is_fellow(&self) -> bool {
         self.stock.as_ref().is_some_and(|stock| stock.pivot().is_some()) || self.is_joining()
+    }
+
+    /// What it has healed of `pivot`, if that is its pivot too and it does not serve the root yet.
+    pub(crate) fn healed_at(&self, pivot: Pivot) -> Option<&Arc<Stock>> {
+        let is_asked = self.speaks_lark_3 && !self.holdings.has_root(pivot.number);
+        self.stock.as_ref().filter(|stock| is_asked && stock.pivot() == Some(pivot.number))
+    }
+
+    /// Whether it may have a use for the hints of a heal to `pivot`. A joiner has none, and says that
+    /// it is one before it says which chunks it has.
+    pub(crate) fn may_heal_to(&self, pivot: Pivot) -> bool {
+        self.speaks_lark_3
+            && self.holdings.has_announced_chunks()
+            && self.holdings.newest_root() < Some(pivot.number)
+            && self.stock.as_ref().is_none_or(|stock| stock.pivot().is_some())
     }
 
     pub(crate) fn source(&self) -> Source {

@@ -41,6 +41,7 @@ impl Syncer {
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
             shared: self.shared_download(now),
+            may_join_other_heals: self.may_join_other_heals(chain),
             headers: &targets,
             peers,
             now,

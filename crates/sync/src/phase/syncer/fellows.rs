@@ -1,6 +1,7 @@
 //! What the syncer does only while its download is shared with fellow joiners.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
@@ -9,7 +10,7 @@ use larkspur_wire::CELLS;
 
 use super::{Context, Syncer};
 use crate::chain::Chain;
-use crate::crowd::{Offer, Source};
+use crate::crowd::{Offer, Source, Stock};
 use crate::jobs::Change;
 use crate::peers::{Peer, Peers};
 use crate::phase::grid::Download;
@@ -107,6 +108,25 @@ impl Syncer {
     pub(crate) fn offer(&mut self) -> Option<Offer> {
         self.shared_pivot.as_ref()?;
         self.snap.offer()
+    }
+
+    /// Notes what the peers that heal to the same pivot have finished.
+    pub(crate) fn set_heal_fellows(&mut self, stocks: Vec<Arc<Stock>>) {
+        self.snap.set_heal_fellows(stocks, self.lots.first_byte());
+    }
+
+    /// What they may be told that we have finished.
+    pub(crate) fn heal_offer(&mut self) -> Option<Offer> {
+        self.snap.heal_offer()
+    }
+
+    /// Whether a heal may go back to an older pivot, at which it can trade with others. The blocks after that
+    /// must then make up for it. To go back loses a pass, so no peer can have it done twice.
+    pub(super) fn may_join_other_heals(&self, chain: &Chain) -> bool {
+        self.roller.is_on()
+            && self.base().is_some_and(|base| base.number < chain.headers().oldest_number())
+            && self.snap.passes_lost() == 0
+            && self.snap.heal().has_hardly_begun()
     }
 
     pub(super) fn shared_download(&self, now: Duration) -> Option<Download> {

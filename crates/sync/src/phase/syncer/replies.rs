@@ -171,6 +171,10 @@ impl TaskSource for Syncer {
         self.snap.is_sharing()
     }
 
+    fn is_sharing_a_heal(&self) -> bool {
+        self.snap.heal().has_fellows()
+    }
+
     fn has_only_bulk(&self) -> bool {
         !self.fetcher.is_fetching() && !self.snap.heal().has_free()
     }

@@ -1,7 +1,9 @@
 //! Which of a pass's open nodes a peer is asked for next.
 
+use std::sync::Arc;
+
 use super::Heal;
-use crate::crowd::{Item, Piece};
+use crate::crowd::{Item, Piece, Stock};
 use crate::ewma::Ewma;
 use crate::snap::debts::DebtQueue;
 use crate::snap::picker::Picker;
@@ -24,13 +26,20 @@ impl Heal {
         &mut self,
         peer: &Capacity,
         is_hurried: bool,
+        debts: &DebtQueue,
     ) -> Option<Assignment> {
         let pass = self.pass.as_mut()?;
         let size = peer.urgent_bytes;
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let piece = if may_waste { peer.hurried_bytes } else { size };
         let (count, each) = fit(&self.node_bytes, peer, piece);
-        let mut nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
+        if peer.gathers && pass.frontier.is_trickling(count) {
+            return None;
+        }
+        let mut nodes = pass.take_new_to_fellows(count, debts);
+        if nodes.is_empty() && (!peer.is_scarce || pass.frontier.has_disputed()) {
+            nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
+        }
         if nodes.is_empty() {
             return if may_waste && peer.takes_prefetches {
                 self.take_prefetches(peer)
@@ -44,6 +53,24 @@ impl Heal {
         let expected = nodes.len() * each;
         let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
         Some(Assignment::new(task, pass.pivot, expected, size))
+    }
+
+    /// Nodes that a fellow has `healed`.
+    pub(in crate::snap) fn take_from_fellow(
+        &mut self,
+        peer: &Capacity,
+        healed: &Arc<Stock>,
+        debts: &DebtQueue,
+    ) -> Option<Assignment> {
+        let pass = self.pass.as_mut()?;
+        let (count, each) = fit(&self.node_bytes, peer, peer.urgent_bytes);
+        let nodes = pass.take_offered(count, healed, debts);
+        if nodes.is_empty() {
+            return None;
+        }
+        let expected = nodes.len() * each;
+        let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
+        Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
     }
 
     /// Nodes that `picker` allows. A fellow has every node above the leaves that it offers.
