@@ -161,8 +161,6 @@ pub(crate) struct Capacity {
     pub is_overloaded: bool,
     /// Whether the nodes of a heal are gathered for it, since few large requests cost less than many small ones.
     pub gathers: bool,
-    /// Whether it is a server that is left to the nodes which no fellow has healed.
-    pub is_scarce: bool,
     /// Whether it is among those to whom prefetches are entrusted.
     pub takes_prefetches: bool,
     /// What it has said that it can pass on.

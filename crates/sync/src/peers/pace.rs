@@ -218,7 +218,7 @@ impl Pace {
     }
 
     /// Whether its replies wait for a link or a processor, so that more bytes would take more time.
-    pub(super) fn is_queueing(&self) -> bool {
+    pub(crate) fn is_queueing(&self) -> bool {
         let (Some(round_trip), Some(seconds)) = (self.round_trip, self.reply_seconds.get()) else {
             return true;
         };

@@ -445,7 +445,6 @@ impl Peer {
             healed: None,
             is_overloaded: false,
             gathers: false,
-            is_scarce: false,
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),
             source: self.source(),

@@ -54,9 +54,17 @@ pub(super) struct Rates {
 }
 
 impl Rates {
-    /// Notes a far fellow's answer of so many `bytes` to a request for ranges or code.
-    pub(super) fn on_far_answer(&mut self, fellow: &Peer, bytes: usize, now: Duration) {
-        self.slow_fellows.on_answer(fellow.slow_piece_time(), bytes, self.total(now), now);
+    /// Notes a far fellow's answer of so many `bytes` to a request for ranges or code that was `sent` then.
+    pub(super) fn on_far_answer(
+        &mut self,
+        fellow: &Peer,
+        bytes: usize,
+        sent: Duration,
+        now: Duration,
+    ) {
+        if let Some(time) = fellow.slow_piece_time() {
+            self.slow_fellows.on_slow_answer(time, bytes, sent, self.total(now), now);
+        }
     }
 
     fn total(&self, now: Duration) -> f64 {
@@ -119,7 +127,7 @@ impl Rates {
 
     /// Whether requests queue at the servers and not at the fellows. Those must be delivering more than the servers could,
     /// so no claim of theirs can slow the join.
-    pub(super) fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
+    fn are_servers_the_limit(&self, peers: &Peers, now: Duration) -> bool {
         let [_, far, near] = &self.present;
         peers.reply_time(Source::Server) > QUEUED_REPLY_TIME
             && !peers.are_fellows_busy()

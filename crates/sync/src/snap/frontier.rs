@@ -38,14 +38,12 @@ const FIRST_STORAGE: Place = (Tree::Storage(B256::ZERO), Path::ROOT);
 pub(super) struct Frontier {
     open: BTreeMap<Place, Open>,
     /// Those that no job has been given yet.
-    unread: BTreeSet<Place>,
+    unread: Queue,
     /// Those that are sketched, and that nobody is counted on to answer.
-    free: BTreeSet<Place>,
+    free: Queue,
     /// The same for disputed nodes, which cannot share a request with the others.
-    disputed: BTreeSet<Place>,
+    disputed: Queue,
     closed: u64,
-    /// Present if nodes are not taken in the order of their keys. See [`Self::shuffle`].
-    first_byte: Option<u8>,
 }
 
 #[derive(Debug)]
@@ -83,11 +81,12 @@ impl Frontier {
     /// Has accounts and their storage be taken in the order of their first bytes XOR `first_byte`. Two passes with different
     /// bytes then work on different subtrees until they have, between them, finished the least one that has both.
     pub(super) fn shuffle(&mut self, first_byte: u8) {
-        self.first_byte = Some(first_byte);
+        self.unread.shuffle(first_byte);
+        self.free.shuffle(first_byte);
     }
 
     pub(super) fn is_shuffled(&self) -> bool {
-        self.first_byte.is_some()
+        self.free.first_byte.is_some()
     }
 
     pub(super) fn places(&self) -> impl Iterator<Item = &Place> {
@@ -164,10 +163,7 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB, self.first_byte, |_| true)
-            .into_iter()
-            .map(missing)
-            .collect()
+        self.unread.pop_first(NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -204,7 +200,7 @@ impl Frontier {
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
-        let places = pop_first(set, most, self.first_byte, suitable);
+        let places = set.pop_first(most, suitable);
         self.nodes_at(places)
     }
 
@@ -214,7 +210,7 @@ impl Frontier {
         most: usize,
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
-        let places = pop_first(&mut self.free, most, self.first_byte, suitable);
+        let places = self.free.pop_first(most, suitable);
         self.nodes_at(places)
     }
 
@@ -229,9 +225,11 @@ impl Frontier {
     /// Closes the free roots of the storage trees of which we have only a few leaves, and returns their accounts.
     pub(super) fn close_small_trees(&mut self) -> Vec<B256> {
         let is_small = |place: &&Place| {
-            place.1 == Path::ROOT && self.sketched(place).is_some_and(|it| it.local.is_of_leaves())
+            place.1 == Path::ROOT
+                && **place != ROOT
+                && self.sketched(place).is_some_and(|it| it.local.is_of_leaves())
         };
-        let roots = Vec::from_iter(self.free.range(FIRST_STORAGE..).filter(is_small).copied());
+        let roots = Vec::from_iter(self.free.iter().filter(is_small).copied());
         for root in &roots {
             self.close(*root);
         }
@@ -264,27 +262,59 @@ impl Frontier {
     }
 }
 
-/// Removes the first `most` places for which `is_taken` holds, counting storage before accounts.
-fn pop_first(
-    places: &mut BTreeSet<Place>,
-    most: usize,
+/// Places in the order in which they are taken.
+#[derive(Debug, Default)]
+struct Queue {
+    places: BTreeSet<(Rank, Place)>,
+    /// Present if that is not the order of their keys. See [`Frontier::shuffle`].
     first_byte: Option<u8>,
-    mut is_taken: impl FnMut(&Place) -> bool,
-) -> Vec<Place> {
-    if let Some(byte) = first_byte {
-        let mut first = Vec::from_iter(places.iter().filter(|place| is_taken(place)).copied());
-        first.sort_by_key(|(tree, path)| match tree.account() {
-            // Passes that meet in one tree have bytes that differ only in their last bits.
-            Some(account) => (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits()),
-            None => (path.first_key()[0] ^ byte, true, 0),
-        });
-        first.truncate(most);
-        for place in &first {
-            places.remove(place);
-        }
-        return first;
+}
+
+/// Places of equal rank go by their keys.
+type Rank = (u8, bool, u8);
+
+impl Queue {
+    fn len(&self) -> usize {
+        self.places.len()
     }
-    let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., &mut is_taken).take(most).collect();
-    first.extend(places.extract_if(..FIRST_STORAGE, is_taken).take(most - first.len()));
-    first
+
+    fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Place> {
+        self.places.iter().map(|(_, place)| place)
+    }
+
+    fn rank(&self, (tree, path): &Place) -> Rank {
+        match (self.first_byte, tree.account()) {
+            (None, account) => (0, account.is_none(), 0),
+            (Some(byte), None) => (path.first_key()[0] ^ byte, true, 0),
+            // Passes that meet in one tree have bytes that differ only in their last bits.
+            (Some(byte), Some(account)) => {
+                (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits())
+            }
+        }
+    }
+
+    fn insert(&mut self, place: Place) -> bool {
+        self.places.insert((self.rank(&place), place))
+    }
+
+    fn remove(&mut self, place: &Place) {
+        self.places.remove(&(self.rank(place), *place));
+    }
+
+    fn shuffle(&mut self, first_byte: u8) {
+        if self.first_byte.replace(first_byte).is_none() {
+            let places = std::mem::take(&mut self.places).into_iter();
+            self.places = places.map(|(_, place)| (self.rank(&place), place)).collect();
+        }
+    }
+
+    /// Removes the first `most` places for which `is_taken` holds.
+    fn pop_first(&mut self, most: usize, mut is_taken: impl FnMut(&Place) -> bool) -> Vec<Place> {
+        let taken = self.places.extract_if(.., |(_, place)| is_taken(place));
+        taken.take(most).map(|(_, place)| place).collect()
+    }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each goes through the keys in an order of its own, and tells the others which cells are done. They ask it for
 //! diffs by hash, so it does not matter which root each has come from. A server is asked first for what no fellow
-//! has or is fetching. It is asked for the rest too, unless the fellows are delivering more than the servers could.
+//! has or is fetching. It is then asked for the rest too, so no false hint can hold a heal back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ const LARGE_TREE_NODES: usize = 12;
 /// A pass may be given up for the sake of trade until it has been through this share of the accounts.
 const BEGUN_SHARE: f64 = 0.25;
 
-/// A node of this depth lies within one cell.
+/// A node of this depth lies within one cell. Its parent has four, and is left to a fellow that is at work in any of them.
 const CELL_DEPTH: usize = 3;
 
 /// What a pass keeps for its fellows' sake.
@@ -125,7 +125,10 @@ impl Pass {
         let of_small_trees = theirs & !union(stocks, Stock::large_owners);
         let is_theirs = |(tree, path): &Place| match tree.account() {
             Some(account) => of_small_trees.contains(Cells::number(&account)),
-            None => path.depth() >= CELL_DEPTH && theirs.contains(Cells::number(path.first_key())),
+            None => {
+                path.depth() >= CELL_DEPTH - 1
+                    && !(theirs & Cells::touching(&[path.span()])).is_empty()
+            }
         };
         let mut is_offered = offered_by(stocks, self.pivot, debts);
         let nodes = self.frontier.take_undisputed(most, |it| !is_theirs(it) && !is_offered(it));
@@ -146,12 +149,17 @@ fn offered_by(
     pivot: Pivot,
     debts: &DebtQueue,
 ) -> impl FnMut(&Place) -> bool {
+    let accounts = Item::accounts(pivot.number);
+    let reached = union(stocks, |stock| stock.offered(accounts) | stock.large_owners());
     let mut last_tree = None;
     let mut offers = Vec::new();
     move |place @ &(tree, path)| {
+        if !reached.contains(Cells::number(&tree.account().unwrap_or(*path.first_key()))) {
+            return false;
+        }
         if last_tree.replace(tree) != Some(tree) {
             let storage = tree.account().map(|account| debts.item(&account, pivot));
-            let item = storage.unwrap_or(Item::accounts(pivot.number));
+            let item = storage.unwrap_or(accounts);
             offers.clear();
             offers.extend(stocks.iter().map(|it| it.offered(item)).filter(|it| !it.is_empty()));
         }

@@ -37,7 +37,7 @@ impl Heal {
             return None;
         }
         let mut nodes = pass.take_new_to_fellows(count, debts);
-        if nodes.is_empty() && (!peer.is_scarce || pass.frontier.has_disputed()) {
+        if nodes.is_empty() {
             nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
         }
         if nodes.is_empty() {

@@ -176,3 +176,19 @@ fn under_one_and_a_half_copies_of_a_tiny_state_cross_the_link_of_a_site_of_eight
     let copies = copies_from_server(&run(plan, finish));
     assert!(copies < 1.5, "{copies} copies");
 }
+
+/// The gang is the first to offer anything, so every joiner begins with one of its slow answers.
+#[test]
+fn a_gang_of_slow_fellows_does_not_keep_joiners_from_trading() {
+    let mut plan = crowd(1, fellow());
+    plan.gang = r#"
+        dialling = 100
+        claims = [{ roots = [{ newest = 0 }, { newest = -1 }], pieces = { pivot = 0 } }]
+        rules = [{ kinds = ["accounts", "storage", "codes"], answer = "refuse", wait_ms = 700 }]
+    "#
+    .parse()
+    .unwrap();
+    plan.machines.extend(vec![Machine { behaviour: Behaviour::Gang, ..fellow() }; 2]);
+    let copies = copies_from_server(&run(plan, finish));
+    assert!(copies < 2.0, "{copies} copies");
+}
