@@ -5,7 +5,8 @@
 //!
 //! `--age` first **changes the store**, so that its pages have deltas as they do after days of
 //! following. The root from before is then measured too, at which every one of those is undone.
-//! `--packed` leaves out snap/1. `--check` compares each answer with one made of plain lists, and prints a digest
+//! `--packed` leaves out snap/1. `--compress` compresses the values of packed ranges, and cannot go with `--check`.
+//! `--check` compares each answer with one made of plain lists, and prints a digest
 //! by which two versions can be compared.
 
 use std::error::Error;
@@ -151,6 +152,8 @@ impl Meter {
             Duration::MAX,
         )?;
         let read = Instant::now();
+        let compresses = self.encoding == Encoding::Packed && has_flag("--compress");
+        let response = if compresses { response.compressed() } else { response };
         let raw = response.encode(1, self.encoding);
         self.sent += raw.payload.len();
         let encoded = Instant::now();

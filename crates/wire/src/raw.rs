@@ -180,6 +180,7 @@ pub(crate) enum Code {
     Have,
     Clock,
     Stored,
+    Compress,
 }
 
 /// The messages of snap, each with its code. Those from 8 on are snap/2's.
@@ -227,6 +228,7 @@ const LARK: &[(u8, Code)] = &[
     (40, Code::Request(Subject::Ancestors)),
     (41, Code::Response(Subject::Ancestors)),
     (42, Code::Request(Subject::NamedDiffs)),
+    (48, Code::Compress),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -251,7 +253,8 @@ impl Raw {
                 | Code::HaveChunks
                 | Code::Have
                 | Code::Clock
-                | Code::Stored,
+                | Code::Stored
+                | Code::Compress,
                 _,
             ) => Class::Gossip,
         })
@@ -306,6 +309,13 @@ impl Raw {
                 | Chunks
                 | Ancestors
         )
+    }
+
+    /// Whether it is a request that is answered by a packed range.
+    pub fn asks_for_packed_range(&self) -> bool {
+        use Subject::{Accounts, Piece, Storage, Trees};
+        let Ok((Code::Request(subject), _)) = self.open() else { return false };
+        matches!(subject, Accounts(Encoding::Packed) | Storage(Encoding::Packed) | Piece | Trees)
     }
 
     /// Whether it announces headers.
