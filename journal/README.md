@@ -86,6 +86,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A crowd outlives its servers](outliving-the-servers.md)
 - [Heals on a full processor](heals-on-a-full-processor.md)
 - [Crowds that heal](crowds-that-heal.md)
+- [Why roots are late on home uplinks](roots-on-home-uplinks.md)
 
 ### The chain
 

@@ -1,6 +1,6 @@
 # Crowds that heal
 
-**Status: stands, and is unfinished.** [The design](../docs/design/crowds.md#heals) says what was built, and [the last section](#done-and-next) what is left.
+**Status: stands, but servers are no longer spared for a fellow's hint.** [The design](../docs/design/crowds.md#heals) says what was built. [A second reading](#a-second-reading) changed that rule, and both known issues below now pass as tests.
 
 Real runs had a quiet machine of 32 cores. Simulated figures are of one run and one seed each.
 
@@ -73,14 +73,37 @@ The processor was full. Following took over half of it, and a heal's answers had
 - The suspects, by reading, are `ce6a2421` and `9e3737a0`, which wait longer for late replies, and `a18a2fa4` and `78e4689c`, which changed the throttle. None was tested.
 - Four runs side by side overloaded the machine, and showed nothing. One run needs about 15 cores.
 
-## Done, and next
+[A later entry](roots-on-home-uplinks.md) traces the late roots.
 
-Done: shared heals, and the rule for overloaded servers. Next, in this order:
+## A second reading
 
-1. Merge the newest work on uneven crowds. Run clippy, the whole of the traps and of the simulator's tests, `larkspur-lab search`, and `flash-crowd`, `gang`, `home-blocks` and `standard`. The gangs cannot yet pose as healing fellows, and only the traps in `shared_heals.rs` do.
-2. Bisect `home-outage.toml` with one run at a time, by the times of its first five joiners. Then find where the uplinks' time goes, which was not done.
-3. Trace why the servers of `crowd-heals.toml` send thirteen copies. Simulate it at full size first, which has a processor for each node. Disputed nodes could come from fellows too.
-4. Let a node that was cut off read the requests that its answers have earned. `net/limits/requests.rs` allows it 128 kB a second while it is behind, and the simulator does not model that.
-5. Run eight real nodes on one core again, and the simulated storm with more seeds.
-6. `Busy` with a time, for any request for state. P62 and P88 are unchanged until then.
-7. Nothing was deleted. Hurry, prefetch, waits and blackouts serve nodes that get no blocks, which this work does not touch.
+The run is simulated: 24 nodes with 8 Mbit/s each way, two servers of 7 Mbit/s, and a heal of 1.5 MB. Each figure is one run, and two builds that should behave alike differed by up to a second.
+
+**Where the uplinks went.** The first second passes before any node has a pivot. The servers then sent 9.0 MB of diffs, 1.0 MB of disputed nodes and 3.1 MB of blocks, and were never idle.
+The healers sent each other 26 MB of diffs, for 18 MB of requests and 4.7 MB of hints. In the middle of the run their own uplinks were 80% full.
+An account and its storage are about seven levels deep, and each level waits in a server's queue. So the length of that queue counts, and not the number of copies.
+
+| | slowest heal, s | diffs from the servers, MB |
+|---|--:|--:|
+| as it was | 7.2 | 9.0 |
+| servers are never asked for what a fellow offers | 6.9 | 8.5 |
+| one request at a time to each server | 6.0 | 7.4 |
+| both | 6.1 | |
+| one at a time only if replies take 100 ms over the round trip; with the sparing of servers, and without | 7.0, 7.0 | |
+| one at a time if replies queue at all, and most peers heal; no sparing | 7.0 | |
+| **and a node of four cells is left to a fellow that is at work in any of them** | 6.1 | |
+
+Sparing the servers gained nothing that could be measured, and was an exception to the bound on bad peers, so it was removed.
+One request at a time would slow a heal from a far server to a third or less. So it needs more credible healers than servers, which a gang of a third cannot feign.
+
+**A shuffled pass sorted all its open nodes for each request,** and for each job of 128 sketches. One hint from any peer could turn that on, with up to 260,000 nodes open.
+The queues are now kept in that order, and a fellow's cells are tested by one bit before a tree is looked up. The simulated run took 75 s of a loaded core in place of 101 to 120, which is only a hint.
+
+## What is left
+
+1. Requests are two fifths of what healers send each other, and over half of a request is its hashes. One hash for each cell would do.
+2. Disputed nodes, code and new storage trees come only from servers.
+3. The gangs cannot pose as healing fellows. Only the traps in `shared_heals.rs` do.
+4. A node that was cut off reads only 128 kB of requests a second while it is behind (`net/limits/requests.rs`), and the simulator does not model that.
+5. Eight real nodes on one core have not been run again.
+6. `Busy` with a time was not built. P62 and P88 are unchanged.

@@ -43,6 +43,21 @@ A joiner's uplink is still 40% busy, and half of that is hints and requests. Eac
 **Why the asker decides.** The sender would be the better judge, but behind a proxy TCP's acknowledgements say nothing of the uplink, and the lab's links are such a proxy.
 A ping after each piece would show its delivery from end to end, and released nodes would answer it. That was not built.
 
+## A gang of slow fellows
+
+A second reader broke the rest. Four members of a gang pose as joiners that have every piece, so each joiner asks them first. One slow answer then rested all untried fellows for up to 32 s, and the joiner was left with its share of the servers.
+
+| simulated; median and slowest, s | even | the gang refuses after 0.7 s | it sends 3% after 1 s | thin |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 16.7, 18.3 | 16.7, 18.1 | 20.3, 21.5 | |
+| one rest for all | 16.8, 18.5 | 20.3, 33.1 | 21.3, 27.9 | 18.0, 20.5 |
+| no rests | | 18.6, 20.5 | 22.0, 23.6 | 30.2, 33.8 |
+| a rest's factor starts at 2, and grows fourfold | | 20.3, 30.0 | | 18.8, 23.3 |
+| it starts at 1, and doubles | | 18.4, 23.4 | 21.6, 23.8 | 20.6, 23.3 |
+| **and the sender itself gets the whole rest** | | | | |
+
+The fifth row failed the test of two thin joiners, with 34 s against 32.5. The gang still costs more than in 0.3.0 even with no rests, probably because it holds the one request with which the window starts.
+
 ## Scarce servers
 
 **Where the uplinks went.** In `scarce-origin.toml` at half its size, the leech took 22% of the honest servers' bytes, and headers and blocks 5%. Accounts and the giant were sent 1.3 times, and code twice.

@@ -33,8 +33,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Old blocks take more memory than the simulator allows a tiny state](room/old-blocks-pass-memory.md#what-is-left) | `known_issue_a_stores_memory_does_not_grow_with_its_old_blocks` |
 | [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
-| [A crowd that heals takes too many copies from its servers](../crowds-that-heal.md) | `known_issue_twelve_nodes_that_heal_together_take_under_six_heals_from_their_server` |
-| [Nodes that all heal at once are slow to come back](../heals-on-a-full-processor.md) | `known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
 | [A flood of connections can make a peer in a crash loop wait](connections/banned-for-greetings.md) | `known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait` |

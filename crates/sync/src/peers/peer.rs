@@ -62,6 +62,8 @@ pub(crate) struct Peer {
     piece_at: Option<Duration>,
     /// The seconds that it takes for a whole piece, as a far fellow.
     piece_seconds: Ewma,
+    /// Until when it rests because that is long.
+    slow_rest_until: Duration,
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
@@ -109,6 +111,7 @@ impl Peer {
             delivered_at: None,
             piece_at: None,
             piece_seconds: Ewma::default(),
+            slow_rest_until: Duration::ZERO,
             chunks_time: None,
             handshake_time: Duration::MAX,
             allowance,

@@ -57,14 +57,12 @@ impl Rates {
     /// Notes a far fellow's answer of so many `bytes` to a request for ranges or code that was `sent` then.
     pub(super) fn on_far_answer(
         &mut self,
-        fellow: &Peer,
+        fellow: &mut Peer,
         bytes: usize,
         sent: Duration,
         now: Duration,
     ) {
-        if let Some(time) = fellow.slow_piece_time() {
-            self.slow_fellows.on_slow_answer(time, bytes, sent, self.total(now), now);
-        }
+        self.slow_fellows.on_answer(fellow, bytes, sent, self.total(now), now);
     }
 
     fn total(&self, now: Duration) -> f64 {
@@ -102,7 +100,7 @@ impl Rates {
         let mut windows = Windows {
             limit_bytes,
             asked_bytes: Default::default(),
-            spares_slow_fellows: self.slow_fellows.are_resting(self.total(now), now),
+            slow_fellows_rest_until: self.slow_fellows.rest_until(self.total(now)),
             usual_rate: peers.usual_fellows_rate(now),
             now,
             spares_servers,
@@ -140,8 +138,8 @@ impl Rates {
 pub(super) struct Windows {
     limit_bytes: [usize; Source::ALL.len()],
     asked_bytes: [usize; Source::ALL.len()],
-    /// Whether the [`SlowFellows`] rest.
-    spares_slow_fellows: bool,
+    /// See [`SlowFellows::rest_until`].
+    slow_fellows_rest_until: Option<Duration>,
     has_near_fellows: bool,
     /// Whether the servers are the limit, and so are asked only for what no fellow has or is fetching.
     pub spares_servers: bool,
@@ -153,8 +151,8 @@ pub(super) struct Windows {
 impl Windows {
     pub(super) fn has_room(&self, peer: &Peer) -> bool {
         let source = peer.source();
-        let is_spared =
-            self.spares_slow_fellows && source == Source::Far && !peer.sends_pieces_quickly();
+        let is_spared = source == Source::Far
+            && self.slow_fellows_rest_until.is_some_and(|all| peer.has_a_slow_rest(all, self.now));
         !is_spared
             && !peer.needs_rest(self.usual_rate, self.now)
             && self.asked_bytes[source as usize] <= self.limit_bytes[source as usize]

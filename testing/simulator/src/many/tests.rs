@@ -210,8 +210,7 @@ fn known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy() {
 
 /// A third of the nodes is cut off for two windows. All share a processor that is 60% busy before that.
 #[test]
-#[should_panic = "the network has not recovered"]
-fn known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others() {
+fn nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up_no_others() {
     let chain = spec::Chain { hot_skew: 0.0, ..chain(2, 8, 200) };
     let mut plan = Plan::new(1, state(80_000), chain, vec![peer(15_000); 18]);
     plan.shared_cores = Some(0.12);
@@ -221,10 +220,8 @@ fn known_issue_nodes_that_all_heal_at_once_are_back_in_half_a_minute_and_hold_up
         world.run_until(seconds(64));
         back = synced(world, 12..18);
         run_until_synced(world, 12..18, seconds(34 + 60));
-        assert_eq!(synced(world, 12..18), 6, "it has become worse: not all are back in a minute");
     });
     let lag = figures.worst_lag();
-    assert!(lag <= 10, "it has become worse: {lag} roots");
     assert!(
         lag <= 3 && back == 6,
         "the network has not recovered: {back} back, {lag} roots behind"

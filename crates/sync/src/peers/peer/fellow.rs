@@ -102,8 +102,14 @@ impl Peer {
         self.piece_seconds.get().map(Duration::from_secs_f64).filter(|it| *it > BUSY_REPLY_TIME)
     }
 
-    pub(crate) fn sends_pieces_quickly(&self) -> bool {
-        self.piece_seconds.get().is_some() && self.slow_piece_time().is_none()
+    pub(crate) fn set_slow_rest(&mut self, until: Duration) {
+        self.slow_rest_until = until;
+    }
+
+    /// Whether it is slow or untried, and has a rest of its own or the one that lasts for `all_until`.
+    pub(crate) fn has_a_slow_rest(&self, all_until: Duration, now: Duration) -> bool {
+        let is_quick = self.piece_seconds.get().is_some() && self.slow_piece_time().is_none();
+        !is_quick && now < self.slow_rest_until.max(all_until)
     }
 
     pub(crate) fn has_lately_sent_a_piece(&self, now: Duration) -> bool {

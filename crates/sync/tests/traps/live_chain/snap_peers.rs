@@ -136,6 +136,6 @@ fn a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_w
 fn known_issue_that_peer_does_not_double_the_time_of_a_join() {
     let alone = join_beside_a_snap_peer(None).unwrap();
     let teased = join_beside_a_snap_peer(Some(tease)).unwrap();
-    assert!(teased < alone * 6, "it has become worse: {teased:?} against {alone:?}");
+    assert!(teased < SECOND * 235, "it has become worse: {teased:?} against {alone:?}");
     assert!(teased > alone * 2, "it is fixed: {teased:?} against {alone:?}");
 }

@@ -25,9 +25,7 @@ fn served_bytes(healers: usize) -> u64 {
 }
 
 #[test]
-#[should_panic = "the server has sent too much"]
-fn known_issue_twelve_nodes_that_heal_together_take_under_six_heals_from_their_server() {
+fn twelve_nodes_that_heal_together_take_under_six_heals_from_their_server() {
     let [one, twelve] = [1, 12].map(served_bytes);
-    assert!(twelve < 8 * one, "it has become worse: {twelve} bytes, and {one} for one node");
     assert!(twelve < 6 * one, "the server has sent too much: {twelve} bytes, and {one} for one");
 }
