@@ -17,7 +17,7 @@ use super::inbox::{Input, StoreChannels};
 use super::own_delay::SLOW;
 use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
-use crate::machine::store_cpu_wait;
+use crate::machine::{store_cpu_wait, store_reads};
 use crate::supervisor::Trust;
 use crate::vote_lock::VoteLock;
 
@@ -51,7 +51,8 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        let has_caught_up = sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp);
+        let has_caught_up =
+            sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp) && !shared.chain.is_halted();
         vote_lock.set(has_caught_up);
         shared.proposals.set_caught_up(has_caught_up);
         if trust.is_save_due(&shared.chain) {
@@ -119,6 +120,7 @@ impl SyncLoop<'_> {
     fn report(&mut self) {
         let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
         self.shared.writing.advance(step, store_cpu_wait);
+        self.shared.writing.watch_reads(store_reads);
         self.shared.checkpointing.advance(step, store_cpu_wait);
         let report = self.engine.report();
         let waits_for_store =

@@ -11,8 +11,8 @@
 //!
 //! 1. [`Supervisor::open`], every [`RETRY`] until it succeeds.
 //! 2. Side by side, for as long as [`Access::is_open`]: [`Supervisor::write`] or
-//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`] and then
-//!    [`Access::scrub`]; and any number of reads.
+//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`], then
+//!    [`Access::load_old_blocks`] and then [`Access::scrub`]; and any number of reads.
 //! 3. When all of those have returned, [`Supervisor::close`].
 //!
 //! [`Trust`] does the same for the other thing that a node keeps on disk: the validators that it
@@ -36,7 +36,7 @@ use self::access::read_for_reported_damage;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
-pub use self::trust::{Trust, copy as copy_validators, read as read_validators};
+pub use self::trust::{Trust, copy as copy_validators, is_halted, read as read_validators};
 
 /// How often a disk that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(500);
@@ -127,13 +127,14 @@ impl Supervisor {
         })
     }
 
-    /// Makes one of the engine's writes. If `go_on` ends the compaction before it, it is not made, and the store must be closed.
+    /// Makes one of the engine's writes. If `go_on` ends it, or the compaction before it, the store must be closed.
     pub fn write(&mut self, write: Write, go_on: impl Fn() -> bool) {
-        if self.with_store(|store| write.make_room(store, go_on)) == Some(false) {
+        if self.with_store(|store| write.make_room(store, &go_on)) == Some(false) {
             self.access.end(None);
         }
         let before = self.reached();
-        if let Some(written) = self.with_store(|store| write.run(store)) {
+        if let Some(written) = self.with_store(|store| write.run_while(store, go_on)) {
+            let Some(written) = written else { return self.access.end(None) };
             if self.reached() != before {
                 self.tries_for_room = 0;
             }

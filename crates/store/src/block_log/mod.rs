@@ -16,6 +16,7 @@ mod contents;
 mod files;
 mod format_10;
 mod notes;
+mod older;
 mod parts;
 mod vows;
 
@@ -49,6 +50,8 @@ pub(crate) struct BlockLog {
     bytes: AtomicU64,
     /// What it may take beyond its part of the slack.
     extra_bytes: AtomicU64,
+    /// The least that this is, for blocks that wait for a replay. They are in memory too.
+    replay_bytes: AtomicU64,
     least_budget_bytes: u64,
     ancestors: Mutex<Ancestors>,
     /// Those that are durable, which clients read without waiting for the disk.
@@ -85,6 +88,7 @@ impl BlockLog {
             state: Mutex::new(state),
             bytes: AtomicU64::new(0),
             extra_bytes: AtomicU64::new(0),
+            replay_bytes: AtomicU64::new(0),
             least_budget_bytes: budget_bytes,
             ancestors: Mutex::default(),
             source_notes: Mutex::default(),
@@ -96,8 +100,18 @@ impl BlockLog {
     /// Reads its files, for the store of `log`, which is known to have `declared` this header. Unless the
     /// folder is read-only it raises the floor that far, and returns false if the disk is too full for that.
     pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
+        self.load_for(log, declared, None)
+    }
+
+    /// The same, but if the store is complete at a `head`, the [older] files may be left for [`Self::load_older`].
+    pub(crate) fn load_for(
+        &self,
+        log: &Log,
+        declared: Option<&TrustedHeader>,
+        head: Option<&TrustedHeader>,
+    ) -> Result<bool> {
         self.change(|state| {
-            state.contents = state.files.load()?;
+            state.contents = state.load_contents(head)?;
             state.notes = state.contents.ending.notes.clone();
             state.source_notes = state.contents.ending.source_notes.clone();
             state.vows = Vows::read(&self.folder)?;
@@ -113,7 +127,8 @@ impl BlockLog {
             if let Some(confirmed) = floor.confirmed.clone() {
                 *floor = floor.clone().raised_to(&confirmed);
             }
-            let mut floor = floor.clone();
+            let new_chain = state.vows.anchor_after(floor);
+            let mut floor = new_chain.clone().unwrap_or_else(|| floor.clone());
             if state.vows.has_confirmed
                 && floor.confirmed.is_none()
                 && let Some(highest) = floor.declared.clone().or(declared.cloned())
@@ -143,7 +158,11 @@ impl BlockLog {
             {
                 format_10::remove(log.folder())?;
             }
-            unless_full(state.save(Kind::Checked, &[], &floor))
+            let is_saved = unless_full(state.save(Kind::Checked, &[], &floor))?;
+            if let Some(anchor) = new_chain.filter(|_| !is_saved) {
+                state.contents.ending.floor = anchor;
+            }
+            Ok(is_saved)
         })
     }
 
@@ -205,6 +224,8 @@ impl BlockLog {
                     state.source_notes = before;
                     return Err(error);
                 }
+                // Another caller returns at once when it sees these notes, and tells its client.
+                state.renew_vows(&self.folder)?;
             }
             *self.source_notes.lock() = notes;
             Ok(())
@@ -259,7 +280,27 @@ impl BlockLog {
         let state = self.state.lock();
         let blocks = state.contents.of(Kind::Checked);
         let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
-        state.read(ends(waiting, self.least_budget_bytes, self.least_budget_bytes))
+        let first_bytes = self.least_budget_bytes + self.replay_bytes();
+        state.read(ends(waiting, first_bytes, self.least_budget_bytes))
+    }
+
+    pub(crate) fn replay_bytes(&self) -> u64 {
+        self.replay_bytes.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_replay_bytes(&self, bytes: u64) {
+        self.replay_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Sets those, up to `most_bytes`, if more blocks wait than would be [read](Self::waiting) otherwise.
+    pub(crate) fn resume_replay(&self, most_bytes: u64) {
+        let state = self.state.lock();
+        let blocks = state.contents.of(Kind::Checked);
+        let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
+        let bytes: u64 = waiting.map(Entry::bytes).sum();
+        if bytes > 2 * self.least_budget_bytes {
+            self.set_replay_bytes(bytes.min(most_bytes));
+        }
     }
 
     /// Up to `count` checked blocks that parent hashes lead to from `last`, with its own, oldest first.
@@ -376,7 +417,8 @@ impl BlockLog {
 
     fn change<T>(&self, change: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let mut state = self.state.lock();
-        state.budget_bytes = self.least_budget_bytes + self.extra_bytes.load(Ordering::Relaxed);
+        let extra_bytes = self.extra_bytes.load(Ordering::Relaxed).max(self.replay_bytes());
+        state.budget_bytes = self.least_budget_bytes + extra_bytes;
         let mut changed = change(&mut state);
         if changed.is_ok()
             && !self.folder.is_read_only()
@@ -424,7 +466,7 @@ impl State {
 
     /// Brings their file up to date. If the disk is full, the next change tries again.
     fn renew_vows(&mut self, folder: &Folder) -> Result<()> {
-        let vows = Vows::new(self.has_confirmed(), self.source_notes.as_ref());
+        let vows = self.vows.renewed(&self.contents.ending.floor, self.source_notes.as_ref());
         if vows != self.vows && unless_full(vows.write(folder, self.files.identity))? {
             self.vows = vows;
         }
@@ -506,7 +548,9 @@ impl State {
             let with_blocks = self.contents.files();
             let saves_blocks = floor.declared.as_ref().is_some_and(TrustedHeader::is_signed);
             let may_have_blocks = |number: &u32| {
-                with_blocks.contains(number) || (saves_blocks && self.files.may_have_more(*number))
+                with_blocks.contains(number)
+                    || self.files.older.contains(number)
+                    || (saves_blocks && self.files.may_have_more(*number))
             };
             let files = self.files.sizes().map(|(number, _)| number);
             leaving.extend(files.filter(|number| !may_have_blocks(number)));
