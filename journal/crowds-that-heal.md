@@ -99,6 +99,21 @@ One request at a time would slow a heal from a far server to a third or less. So
 **A shuffled pass sorted all its open nodes for each request,** and for each job of 128 sketches. One hint from any peer could turn that on, with up to 260,000 nodes open.
 The queues are now kept in that order, and a fellow's cells are tested by one bit before a tree is looked up. The simulated run took 75 s of a loaded core in place of 101 to 120, which is only a hint.
 
+## Real processes, after that reading
+
+These had four cores of a machine whose load was over 300. The older healers are 0.3.0, with the same new servers. `crowd-heals.toml` itself was not run again.
+
+| | 0.3.0 | shared |
+|---|--:|--:|
+| 8 healers, two servers of 2.5 Mbit/s: the slowest, s | 32.5 | 10.7 |
+| what the servers sent, MB | 19.6 | 5.4 |
+| 24 healers, two servers of 7 Mbit/s: the slowest, s | 29.1, 25.7 | 35.7, 44.3 |
+| a healer's processor time there, s | 2.1 | 3.5 to 5.6 |
+
+**Sharing loses where the healers share a full processor.** Each also serves, so all 24 needed over 100 s of it. Their first pass outlasted the window of 16 s, and they healed again. The two programs also differ in their stores, whose part in that was not measured.
+
+Six new healers, two of 0.3.0, three joiners of each version, a server of each, a poisoner and a boaster ran together. All were synced within 11.7 s, and only the poisoner was called a liar.
+
 ## What is left
 
 1. Requests are two fifths of what healers send each other, and over half of a request is its hashes. One hash for each cell would do.

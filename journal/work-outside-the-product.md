@@ -1,7 +1,7 @@
 # Work that is in the history, and not in the product
 
 Two parts of [the store's redesign](the-store-of-format-13.md) are in the product: [a table in front of each page](a-table-in-front-of-each-page.md), and [deltas in memory](one-read-for-a-cold-change.md).
-So is the work on [thin uplinks](uneven-crowds.md). The lines of work below were built and measured, and are not.
+So is the work on [thin uplinks](uneven-crowds.md) and on [shared heals](crowds-that-heal.md). The lines of work below were built and measured, and are not.
 Each is a parent of a merge that takes none of its files. Each has journal entries of its own, in its commit.
 
 All were built on `6a748296`, which is what the product has taken. Git counts them as merged, so bring one back as a difference:
@@ -12,7 +12,6 @@ All were built on `6a748296`, which is what the product has taken. Git counts th
 |---|---|---|
 | `19faf100` | one manifest and an index log | `one-manifest` |
 | `d2a6535c` | a flat pass for blocks, and maps with a guard. `947f9168` has its switches. | `a-flat-pass-for-blocks` |
-| `3478a7bc` | heals that are shared by hash, and fewer copies to overloaded servers | `crowds-that-heal` |
 
 ## What each has shown
 
@@ -31,7 +30,6 @@ Ratios are to 0.3.0. The entries have every run and its method.
 
 **The flat pass** adds 1,600 lines, and gains about a tenth without maps. Maps need the checks of memory to leave mapped files out. It has had neither the whole suite nor the simulator.
 
-**The shared heals** have had neither the search for gangs nor a run beside released nodes.
 
 ## What had kept the rest out
 
