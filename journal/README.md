@@ -126,6 +126,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The store of format 13: the design](the-store-of-format-13.md)
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
+- [A join on cloud volumes](a-join-on-cloud-volumes.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
@@ -205,6 +206,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (replaced)
 - [A crowd is spread by drawing its peers again, and by a quota for each](spreading-a-download.md)
 - [Crowds and outages on many machines](crowds-on-many-machines.md)
+- [Where the time of a join goes, at full size](where-the-time-goes.md)
 - [Runs on up to 275 machines, and a projection without sharing](runs-on-up-to-275-machines.md) (replaced)
 
 ### Running a node

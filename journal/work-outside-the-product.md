@@ -22,14 +22,12 @@ Ratios are to 0.3.0. The entries have every run and its method.
 | processor time for a change | 0.45 | 0.82 to 0.89 | 0.80 to 0.91 with the flat pass, and 0.67 to 0.75 through maps |
 | changes a second on four cores | 2.5 | no gain | 1.06 to 1.27 with the flat pass, and 1.18 to 1.38 through maps |
 | lines that the manifest saves | 2,500 | | 1,753. Nothing of it has been timed. |
-| `crowd-heals` | 8 s | 31 s | 10.9 to 12.6 s |
 
 ## What keeps each out
 
 **The manifest** has two failing tests, four sweeps that did not finish, and five looser judges that no second reader has seen. Its entry lists eight things that are worse than before, and some narrow a promise.
 
 **The flat pass** adds 1,600 lines, and gains about a tenth without maps. Maps need the checks of memory to leave mapped files out. It has had neither the whole suite nor the simulator.
-
 
 ## What had kept the rest out
 

@@ -7,6 +7,7 @@ use larkspur_store::NextBlock;
 
 use super::{Context, Syncer, first_block_offered, may_come};
 use crate::chain::Headers;
+use crate::jobs::{BlockRead, ReadAhead};
 use crate::peers::Peers;
 use crate::phase::pivot::PivotInputs;
 use crate::phase::unserved::{Candidates, Unserved};
@@ -40,6 +41,7 @@ impl Syncer {
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
+            most_behind: self.most_blocks_behind(),
             shared: self.shared_download(now),
             may_join_other_heals: self.may_join_other_heals(chain),
             headers: &targets,
@@ -67,6 +69,11 @@ impl Syncer {
             skipped = self.make_up_skipped_blocks(context);
             self.roll_late_ranges(context);
         }
+        // An early heal would keep the pivot, and leave the join to end with the slow blocks of those seconds.
+        let has_rolled = self.snap.pivot().is_some_and(|it| it.number == self.roller.applied_to());
+        if has_rolled && self.most_blocks_behind() == 1 {
+            self.snap.skip_early_heal();
+        }
         let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write, now);
@@ -92,6 +99,26 @@ impl Syncer {
                 (tip, _) => self.fetcher.want_after(tip, chain),
             }
         }
+    }
+
+    /// Whether blocks are read ahead, and are applied to the download only after that.
+    fn reads_ahead(&self) -> bool {
+        self.held.is_cold_download && self.roller.is_on()
+    }
+
+    /// The next job that reads the pages of a block, if one is due.
+    pub(crate) fn next_to_read_ahead(&mut self, context: Context<'_>) -> Option<ReadAhead> {
+        let first = self.roller.next_block().filter(|_| self.reads_ahead())?;
+        self.reading.take(first, context.chain.blocks(), context.now)
+    }
+
+    pub(crate) fn on_read_ahead(&mut self, read: BlockRead, now: Duration) {
+        self.reading.on_read(read, now);
+    }
+
+    /// How many blocks the disk can make up for quickly. The join ends by applying those that the pivot is behind.
+    fn most_blocks_behind(&self) -> u64 {
+        if self.reads_ahead() { self.reading.blocks_in(self.roll_time) } else { u64::MAX }
     }
 
     pub(super) fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
@@ -141,6 +168,7 @@ impl Syncer {
 
     /// All blocks that a store which rolls forward still lacks, if it is about to be complete. It answers only once
     /// it has those after the pivot, and a peer that sits on one of them would add a second to the join.
+    /// A store whose disk needs long for each block wants them throughout, to start reading before the pivot moves.
     fn last_blocks(&self, rolling: Option<&Range<u64>>, peers: &Peers) -> Option<Range<u64>> {
         let pivot = self.snap.pivot().filter(|_| self.roller.is_on() && !self.snap.is_sharing())?;
         let lead_bytes = peers.total_rate() * BLOCKS_LEAD_SECONDS;
@@ -150,7 +178,7 @@ impl Syncer {
                 && rolling.is_none_or(Range::is_empty)
                 && self.snap.known_free_bytes().is_some_and(|bytes| bytes <= lead_bytes));
         let first = rolling.map_or(pivot.number.saturating_add(1), |numbers| numbers.start);
-        is_ending.then_some(first..u64::MAX)
+        (is_ending || self.most_blocks_behind() == 1).then_some(first..u64::MAX)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
@@ -158,7 +186,9 @@ impl Syncer {
         let Some(pivot) = self.snap.pivot().filter(|_| self.roller.is_on()) else { return false };
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
-        let roll_bytes = context.peers.total_rate() * self.roller.last_time().as_secs_f64();
+        // One that waits for the disk's reads would only leave those until later.
+        let roll_time = if self.reads_ahead() { Duration::ZERO } else { self.roller.last_time() };
+        let roll_bytes = context.peers.total_rate() * roll_time.as_secs_f64();
         let is_old = context.chain.headers().is_old(pivot.number);
         self.roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
@@ -190,7 +220,9 @@ impl Syncer {
                 && chain.can_check_block(number)
                 && servers.any(|server| server.holdings().has_block(number))
         };
+        let reads_ahead = self.reads_ahead();
         let roll = self.roller.advance(RollInputs {
+            read_from: &|first| if reads_ahead { self.reading.count_from(first) } else { u64::MAX },
             together: &|next| {
                 self.pace.rolled_together(newest.saturating_sub(next), self.roll_time)
             },
