@@ -99,8 +99,8 @@ That test came after these runs, and showed the cost of threads: under glibc's a
 ### The default
 
 The default `--memory` still ends at 1 GiB. Raising it would also raise the shares that every node fills, such as those for recent blocks and pieces, and the allocator's spare memory.
-So deltas have `--delta-memory` on top. Its default is a quarter of what the machine has over 2 GiB, which is a 45th of a state that is eleven times that machine's memory.
-Half would let two cold nodes on one machine take all of it. An operator who has set `--memory` has named a limit, and gets none.
+Commit `4855f905` gave deltas a quarter of what the machine has over 2 GiB on top of it, by a flag of their own. That is a 45th of a state that is eleven times the machine's memory.
+**It was taken out again,** since it broke the promise that only the index comes on top of `--memory` (P140). So with default settings a cold state of over 18 GB takes up to two reads for a change.
 
 A store holds nothing and folds nothing until it has found pages that are not cached. So a node whose state fits in the page cache writes exactly what it did.
 

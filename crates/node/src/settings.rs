@@ -9,7 +9,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use clap::builder::ArgPredicate;
 use clap::builder::TypedValueParser;
 use clap::error::ErrorKind;
 use clap::{Arg, Command, Parser, value_parser};
@@ -105,15 +104,6 @@ pub struct Settings {
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     pub serving_rate: Option<u64>,
 
-    /// More memory for deltas, which only a state that is larger than the file cache uses [default:
-    /// none with --memory, and otherwise a quarter of what the machine or the container has over 2GiB]
-    // It stands before --memory, whose default would otherwise count as given.
-    #[arg(long = "delta-memory", value_name = "SIZE", hide_default_value = true)]
-    #[arg(default_value = format!("{}MiB", default_delta_bytes(machine::memory_bytes()) >> 20))]
-    #[arg(default_value_if("memory_bytes", ArgPredicate::IsPresent, "0MiB"))]
-    #[arg(value_parser = |text: &str| units::parse_size(text, 0))]
-    pub delta_memory_bytes: u64,
-
     /// The memory for blocks, caches and queues; the store's index comes on top [default: half of
     /// the machine's or the container's, from 256MiB to 1GiB]
     #[arg(long = "memory", value_name = "SIZE", hide_default_value = true)]
@@ -198,11 +188,6 @@ fn default_memory_bytes(limit_bytes: Option<u64>) -> u64 {
     (limit_bytes.unwrap_or(u64::MAX) / 2).clamp(MIN_MEMORY_BYTES, MAX_DEFAULT_MEMORY_BYTES)
 }
 
-/// Deltas need a 45th of the flat size, so this is enough for a state of up to ten times the machine's memory.
-fn default_delta_bytes(limit_bytes: Option<u64>) -> u64 {
-    limit_bytes.unwrap_or(0).saturating_sub(2 * MAX_DEFAULT_MEMORY_BYTES) / 4
-}
-
 impl Settings {
     /// `--max-peers`, as far as there are descriptors for them.
     pub(crate) fn peer_slots(&self) -> usize {
@@ -261,8 +246,7 @@ fn parse_name<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Er
 
 impl Default for Settings {
     fn default() -> Self {
-        // A program that sets `memory_bytes` gets no more than that.
-        Self::parse_from(["larkspur", "--delta-memory=0"])
+        Self::parse_from(["larkspur"])
     }
 }
 
@@ -271,15 +255,4 @@ fn the_default_memory_is_half_of_a_small_containers() {
     for (limit_mib, default_mib) in [(128, 256), (1_024, 512), (65_536, 1_024)] {
         assert_eq!(default_memory_bytes(Some(limit_mib << 20)), default_mib << 20);
     }
-}
-
-#[test]
-fn deltas_get_more_of_a_large_machine_unless_the_operator_has_set_the_memory() {
-    for (limit_gib, default_gib) in [(1, 0), (2, 0), (18, 4)] {
-        assert_eq!(default_delta_bytes(Some(limit_gib << 30)), default_gib << 30);
-    }
-    let mib = |flags: &str| Settings::parse_from(flags.split(' ')).delta_memory_bytes >> 20;
-    assert_eq!(mib("larkspur"), default_delta_bytes(machine::memory_bytes()) >> 20);
-    assert_eq!(mib("larkspur --memory 1GiB"), 0);
-    assert_eq!(mib("larkspur --memory 1GiB --delta-memory 4GiB"), 4 << 10);
 }

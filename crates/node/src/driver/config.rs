@@ -99,9 +99,8 @@ fn store(network: &Network, settings: &Settings) -> Options {
         history_bytes,
         heal_bytes: defaults.heal_bytes.min(share(settings, BACKLOG_DIVISOR) as usize),
         write_bytes: share(settings, WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
-        // Deltas have no share of `--memory`. They use what the history and the write under way leave of theirs.
-        delta_bytes: (history_bytes + 2 * share(settings, WRITE_DIVISOR) as usize)
-            .saturating_add(settings.delta_memory_bytes as usize),
+        // Deltas have no share of their own. They use what the history and the write under way leave of theirs.
+        delta_bytes: history_bytes + 2 * share(settings, WRITE_DIVISOR) as usize,
         give_up_root: settings.give_up_root,
         ..defaults
     }

@@ -35,7 +35,7 @@ pub(crate) fn parse() -> Result<Cli, Error> {
     refuse_mistyped_variables(&flags)?;
     // The first parse only finds `--config`. The second reports any errors.
     let first_parse = Cli::command().ignore_errors(true).try_get_matches().ok();
-    let mut values =
+    let values =
         match first_parse.as_ref().and_then(|first_parse| first_parse.get_one::<PathBuf>("config"))
         {
             Some(path) => {
@@ -43,10 +43,6 @@ pub(crate) fn parse() -> Result<Cli, Error> {
             }
             None => Values::new(),
         };
-    // To the parser a value from the file is a default, and so does not count as given.
-    if values.contains_key("memory") {
-        values.entry("delta-memory".into()).or_insert_with(|| vec!["0".into()]);
-    }
     let matches = layer(Cli::command(), &flags, &values).try_get_matches()?;
     Cli::from_arg_matches(&matches)
 }
