@@ -8,7 +8,9 @@ use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
 use larkspur_serve::{RecentPieces, answer_while_joining, answer_within};
 use larkspur_store::{Error, Reader, Result, View};
-use larkspur_sync::{ChainReader, Checkpoint, Event, HeaderLogJob, ReadSketches, Ready, Verify};
+use larkspur_sync::{
+    ChainReader, Checkpoint, Event, HeaderLogJob, ReadAhead, ReadSketches, Ready, Verify,
+};
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::{Answer, Encoding, Request, Response};
 use parking_lot::RwLock;
@@ -112,6 +114,9 @@ impl Access {
         let recent = state.recent_pieces.clone();
         drop(state);
         let Some(reader) = reader else { return Response::refusal(request).into() };
+        let heard = chain.heard_head().map_or(0, |head| head.number);
+        let applied = reader.latest().map_or(u64::MAX, |(header, _)| header.number);
+        reader.set_is_behind(heard.saturating_sub(applied) > 1);
         let answer = if is_ready { answer_within } else { answer_while_joining };
         answer(&reader, &recent, request, encoding, time).unwrap_or_else(|error| {
             self.read_failed(&error);
@@ -142,6 +147,11 @@ impl Access {
     /// Reads the store for a heal.
     pub fn sketch(&self, sketches: ReadSketches) {
         self.run(|reader| Ok(Some(Event::Sketched(sketches.run(reader)?))));
+    }
+
+    /// Reads the pages that a block will change.
+    pub fn read_ahead(&self, job: ReadAhead) {
+        self.run(|reader| Ok(Some(Event::ReadAhead(job.run(reader)))));
     }
 
     /// Writes and reads the header log.

@@ -10,7 +10,7 @@ use super::record::{self, Location, LogPosition, RecordKind};
 const SAMPLE_ONE_IN: usize = 15;
 
 /// Records that lie closer together than a block of the device are asked for as one.
-const BLOCK_BYTES: u64 = 4 << 10;
+pub(super) const BLOCK_BYTES: u64 = 4 << 10;
 
 /// The same where many records are read in order. A cloud volume reads this much in the time of one more I/O.
 pub(crate) const GAP_BYTES: u64 = 32 << 10;
@@ -19,7 +19,7 @@ pub(crate) const GAP_BYTES: u64 = 32 << 10;
 const BYTES_PER_IO: u64 = 42_000;
 
 /// The largest I/O of a cloud volume. The kernel ignores what one call asks for beyond its own largest.
-const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
+pub(super) const ASKED_TOGETHER_BYTES: u64 = 256 << 10;
 
 /// So many reads keep a device busy. With its whole queue full of them, each sync would take seconds.
 const READS_UNDER_WAY: usize = 16;
@@ -40,12 +40,7 @@ impl Read {
 impl Log {
     /// Whether a sample of `records` is in memory.
     pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
-        // The table at the start of a page is read so often that it outlasts the rest in the cache.
-        let is_cached = |record: Location| {
-            let middle = record.end() - record.bytes().div_ceil(2);
-            self.deltas().has(record)
-                || self.file(record.start.file).is_none_or(|file| file.is_cached(middle))
-        };
+        let is_cached = |record| self.deltas().has(record) || !self.lacks_cached(record);
         let seems_cached = records.step_by(SAMPLE_ONE_IN).all(is_cached);
         if !seems_cached {
             self.cold_reads.fetch_add(1, Relaxed);
@@ -53,7 +48,14 @@ impl Log {
         seems_cached
     }
 
-    /// How often that was not so.
+    /// Whether the device would have to read some of `record`. Finding that out starts a read.
+    pub(crate) fn lacks_cached(&self, record: Location) -> bool {
+        // The table at the start of a page is read so often that it outlasts the rest in the cache.
+        let middle = record.end() - record.bytes().div_ceil(2);
+        self.file(record.start.file).is_some_and(|file| !file.is_cached(middle))
+    }
+
+    /// How often a sample was [not in memory](Self::seems_cached).
     pub(crate) fn cold_reads(&self) -> u64 {
         self.cold_reads.load(Relaxed)
     }

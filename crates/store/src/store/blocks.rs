@@ -15,6 +15,7 @@ use super::pieces::Goal;
 use super::{Store, Written};
 use crate::error::require;
 use crate::position::{NextBlock, Step};
+use crate::read::PartsRead;
 use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
@@ -202,7 +203,8 @@ impl Store {
     }
 
     /// Applies blocks to whatever parts of a download are here, so that they need not be healed. This
-    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
+    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint. Only a
+    /// [cold download](Self::is_cold_download) may say that it is not, and then needs a checkpoint at once.
     /// `next_block` is the block that follows them.
     ///
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
@@ -216,6 +218,20 @@ impl Store {
         let accounts: usize = blocks.iter().map(BlockChanges::account_count).sum();
         self.cache_credit_bytes += (2 * accounts * self.writer.options().page_bytes) as i64;
         self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, Goal::Before(next_block))
+    }
+
+    /// Has `write` apply `blocks` that have been [read ahead](crate::Reader::read_blocks_ahead), without reading the
+    /// rest of their pages. They are first read ahead again, since pages may have come or left the cache meanwhile.
+    pub fn with_parts_of<T>(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        write: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let has_parts = matches!(self.reader.read_blocks_ahead(blocks), PartsRead::Share(_));
+        self.writer.set_has_parts(has_parts);
+        let written = write(self);
+        self.writer.set_has_parts(false);
+        written
     }
 
     /// Like [`Self::roll_forward`], for a download whose ranges are all in. An account whose storage the blocks

@@ -50,6 +50,7 @@ pub(crate) struct Peer {
     serves_lists: bool,
     /// Whether it speaks snap/2 in place of snap/1, and so sends trie nodes only in the proofs of ranges.
     speaks_snap_2: bool,
+    speaks_lark_3: bool,
     pace: Pace,
     admission: Admission,
     arrival: Arrival,
@@ -61,6 +62,8 @@ pub(crate) struct Peer {
     piece_at: Option<Duration>,
     /// The seconds that it takes for a whole piece, as a far fellow.
     piece_seconds: Ewma,
+    /// Until when it rests because that is long.
+    slow_rest_until: Duration,
     /// The least time that it has taken to send chunks.
     chunks_time: Option<Duration>,
     handshake_time: Duration,
@@ -99,6 +102,7 @@ impl Peer {
             searched_until: Duration::ZERO,
             serves_lists: false,
             speaks_snap_2: false,
+            speaks_lark_3: false,
             pace: Pace::new(request_limit_bytes),
             admission: Admission::default(),
             arrival: Arrival::default(),
@@ -107,6 +111,7 @@ impl Peer {
             delivered_at: None,
             piece_at: None,
             piece_seconds: Ewma::default(),
+            slow_rest_until: Duration::ZERO,
             chunks_time: None,
             handshake_time: Duration::MAX,
             allowance,
@@ -188,6 +193,10 @@ impl Peer {
 
     pub(crate) fn set_speaks_snap_2(&mut self) {
         self.speaks_snap_2 = true;
+    }
+
+    pub(crate) fn set_speaks_lark_3(&mut self) {
+        self.speaks_lark_3 = true;
     }
 
     pub(crate) fn speaks_snap_2(&self) -> bool {
@@ -436,6 +445,9 @@ impl Peer {
             heals_by_ranges: self.speaks_snap_2,
             takes_prefetches: false,
             stock: self.stock.clone().filter(|_| !self.is_suspended),
+            healed: None,
+            is_overloaded: false,
+            gathers: false,
             answers_by_hash: state.answers_by_hash(),
             has_just_refused: self.conduct.was_busy(),
             source: self.source(),

@@ -24,7 +24,13 @@ impl Syncer {
 
     /// The writes to hand out now, given whether any replies are `verifying`.
     pub(crate) fn take_writes(&mut self, verifying: bool, now: Duration) -> Vec<Write> {
-        self.outbox.take(&self.backlog, verifying, now)
+        let mut writes = self.outbox.take(&self.backlog, verifying, now);
+        for write in &mut writes {
+            let blocks = write.change.blocks();
+            let read = blocks.first().map(|(first, _)| self.reading.count_from(first.number));
+            write.is_read_ahead = read.is_some_and(|read| read >= blocks.len() as u64);
+        }
+        writes
     }
 
     /// Begins a checkpoint if one is due.
@@ -156,6 +162,10 @@ impl Syncer {
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
         let (write, pivot) = self.backlog.end_write(stored.durable);
+        // Its blocks may have waited for most of an interval already.
+        if write == self.last_roll_write {
+            self.backlog.make_checkpoint_due();
+        }
         self.snap.on_written(stored, write, pivot);
     }
 
