@@ -41,9 +41,21 @@ struct Portion {
 
 impl Store {
     /// How much can be [reserved](Self::reserve_for_replay). There is none if the store finds its pages in the page
-    /// cache, and so gains nothing by a replay.
+    /// cache, and so gains nothing by a replay. Nor is there if the disk could not take the largest replay beside the base.
     pub fn replay_room_bytes(&self) -> Option<usize> {
-        (self.log().cold_reads() > 0).then(|| self.maintenance.room_for_replay(&self.writer))
+        if self.log().cold_reads() == 0 {
+            return None;
+        }
+        let room_bytes = self.maintenance.room_for_replay(&self.writer);
+        let block_bytes = (room_bytes + self.writer.options().saved_blocks_bytes()) as u64;
+        let bytes = block_bytes + self.bytes_to_replay(block_bytes);
+        self.maintenance.has_disk_for(&self.writer, bytes).then_some(room_bytes)
+    }
+
+    /// About what a replay of so many `block_bytes` writes.
+    fn bytes_to_replay(&self, block_bytes: u64) -> u64 {
+        let old_bytes = self.writer.space().delta_bytes().min(OLD_DELTAS_COST * block_bytes);
+        NEW_DELTAS_COST * block_bytes + old_bytes
     }
 
     /// What is reserved now.
@@ -99,8 +111,7 @@ impl Store {
         let is_from_base = self.head().is_some();
         if is_from_base {
             let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
-            let old_bytes = self.writer.space().delta_bytes().min(OLD_DELTAS_COST * bytes);
-            let written_bytes = NEW_DELTAS_COST * bytes + old_bytes;
+            let written_bytes = self.bytes_to_replay(bytes);
             self.maintenance.compact_before_replay(&mut self.writer, written_bytes, &go_on)?;
         }
         let (bodies, header) = decode(blocks);
