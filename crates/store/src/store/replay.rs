@@ -156,6 +156,7 @@ impl Store {
             portions.skip_to(from.account, from.slot);
         }
         portions.set_most_items(self.read_bytes() / self.writer.options().page_bytes);
+        self.reader.set_replayed_share(Some(portions.share_taken()));
         let shared = self.writer.shared().clone();
         let mut portion = self.take_portion(&mut portions, header.hash());
         shared.log.prefetch_in_turn(&portion.reads);
