@@ -38,11 +38,11 @@ const FIRST_STORAGE: Place = (Tree::Storage(B256::ZERO), Path::ROOT);
 pub(super) struct Frontier {
     open: BTreeMap<Place, Open>,
     /// Those that no job has been given yet.
-    unread: BTreeSet<Place>,
+    unread: Queue,
     /// Those that are sketched, and that nobody is counted on to answer.
-    free: BTreeSet<Place>,
+    free: Queue,
     /// The same for disputed nodes, which cannot share a request with the others.
-    disputed: BTreeSet<Place>,
+    disputed: Queue,
     closed: u64,
 }
 
@@ -61,12 +61,36 @@ impl Frontier {
         !self.free.is_empty() || !self.disputed.is_empty()
     }
 
+    /// Whether the free nodes would not fill a request for `count`, and more than as many are on their way.
+    pub(super) fn is_trickling(&self, count: usize) -> bool {
+        self.disputed.is_empty() && self.free.len() < count.min(self.open.len() / 2)
+    }
+
+    pub(super) fn has_disputed(&self) -> bool {
+        !self.disputed.is_empty()
+    }
+
     pub(super) fn are_all_free(&self) -> bool {
         self.has_free() && self.free.len() == self.open.len()
     }
 
     pub(super) fn closed(&self) -> u64 {
         self.closed
+    }
+
+    /// Has accounts and their storage be taken in the order of their first bytes XOR `first_byte`. Two passes with different
+    /// bytes then work on different subtrees until they have, between them, finished the least one that has both.
+    pub(super) fn shuffle(&mut self, first_byte: u8) {
+        self.unread.shuffle(first_byte);
+        self.free.shuffle(first_byte);
+    }
+
+    pub(super) fn is_shuffled(&self) -> bool {
+        self.free.first_byte.is_some()
+    }
+
+    pub(super) fn places(&self) -> impl Iterator<Item = &Place> {
+        self.open.keys()
     }
 
     /// Whether the pass has yet to sketch its first node.
@@ -139,7 +163,7 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
+        self.unread.pop_first(NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -176,19 +200,36 @@ impl Frontier {
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
+        let places = set.pop_first(most, suitable);
+        self.nodes_at(places)
+    }
+
+    /// The same, of the nodes that are not disputed.
+    pub(super) fn take_undisputed(
+        &mut self,
+        most: usize,
+        suitable: impl FnMut(&Place) -> bool,
+    ) -> Vec<HealNode> {
+        let places = self.free.pop_first(most, suitable);
+        self.nodes_at(places)
+    }
+
+    fn nodes_at(&self, places: Vec<Place>) -> Vec<HealNode> {
         let sketched = |place| match &self.open[&place] {
             Open::Sketched(node) => node.clone(),
             Open::Unsketched(_) => unreachable!("a free node has a sketch"),
         };
-        pop_first(set, most, suitable).into_iter().map(sketched).collect()
+        places.into_iter().map(sketched).collect()
     }
 
     /// Closes the free roots of the storage trees of which we have only a few leaves, and returns their accounts.
     pub(super) fn close_small_trees(&mut self) -> Vec<B256> {
         let is_small = |place: &&Place| {
-            place.1 == Path::ROOT && self.sketched(place).is_some_and(|it| it.local.is_of_leaves())
+            place.1 == Path::ROOT
+                && **place != ROOT
+                && self.sketched(place).is_some_and(|it| it.local.is_of_leaves())
         };
-        let roots = Vec::from_iter(self.free.range(FIRST_STORAGE..).filter(is_small).copied());
+        let roots = Vec::from_iter(self.free.iter().filter(is_small).copied());
         for root in &roots {
             self.close(*root);
         }
@@ -221,13 +262,59 @@ impl Frontier {
     }
 }
 
-/// Removes the first `most` places for which `is_taken` holds, counting storage before accounts.
-fn pop_first(
-    places: &mut BTreeSet<Place>,
-    most: usize,
-    mut is_taken: impl FnMut(&Place) -> bool,
-) -> Vec<Place> {
-    let mut first: Vec<_> = places.extract_if(FIRST_STORAGE.., &mut is_taken).take(most).collect();
-    first.extend(places.extract_if(..FIRST_STORAGE, is_taken).take(most - first.len()));
-    first
+/// Places in the order in which they are taken.
+#[derive(Debug, Default)]
+struct Queue {
+    places: BTreeSet<(Rank, Place)>,
+    /// Present if that is not the order of their keys. See [`Frontier::shuffle`].
+    first_byte: Option<u8>,
+}
+
+/// Places of equal rank go by their keys.
+type Rank = (u8, bool, u8);
+
+impl Queue {
+    fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &Place> {
+        self.places.iter().map(|(_, place)| place)
+    }
+
+    fn rank(&self, (tree, path): &Place) -> Rank {
+        match (self.first_byte, tree.account()) {
+            (None, account) => (0, account.is_none(), 0),
+            (Some(byte), None) => (path.first_key()[0] ^ byte, true, 0),
+            // Passes that meet in one tree have bytes that differ only in their last bits.
+            (Some(byte), Some(account)) => {
+                (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits())
+            }
+        }
+    }
+
+    fn insert(&mut self, place: Place) -> bool {
+        self.places.insert((self.rank(&place), place))
+    }
+
+    fn remove(&mut self, place: &Place) {
+        self.places.remove(&(self.rank(place), *place));
+    }
+
+    fn shuffle(&mut self, first_byte: u8) {
+        if self.first_byte.replace(first_byte).is_none() {
+            let places = std::mem::take(&mut self.places).into_iter();
+            self.places = places.map(|(_, place)| (self.rank(&place), place)).collect();
+        }
+    }
+
+    /// Removes the first `most` places for which `is_taken` holds.
+    fn pop_first(&mut self, most: usize, mut is_taken: impl FnMut(&Place) -> bool) -> Vec<Place> {
+        let taken = self.places.extract_if(.., |(_, place)| is_taken(place));
+        taken.take(most).map(|(_, place)| place).collect()
+    }
 }

@@ -43,6 +43,7 @@ impl Syncer {
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
             most_behind: self.most_blocks_behind(),
             shared: self.shared_download(now),
+            may_join_other_heals: self.may_join_other_heals(chain),
             headers: &targets,
             peers,
             now,
