@@ -54,9 +54,12 @@ A second reader broke the rest. Four members of a gang pose as joiners that have
 | no rests | | 18.6, 20.5 | 22.0, 23.6 | 30.2, 33.8 |
 | a rest's factor starts at 2, and grows fourfold | | 20.3, 30.0 | | 18.8, 23.3 |
 | it starts at 1, and doubles | | 18.4, 23.4 | 21.6, 23.8 | 20.6, 23.3 |
-| **and the sender itself gets the whole rest** | | | | |
+| **and the sender itself gets the whole rest** | 17.4, 19.2 | 21.3, 23.0 | 22.0, 23.8 | 19.7, 23.3 |
 
 The fifth row failed the test of two thin joiners, with 34 s against 32.5. The gang still costs more than in 0.3.0 even with no rests, probably because it holds the one request with which the window starts.
+Thin joiners pay for the change: the slowest takes 2.8 s longer. Each figure is one seed.
+
+`testing/scenarios/crowds/slow-fellows.toml` is the second column. The test `a_gang_of_slow_fellows_…` has the same gang in a far smaller crowd, where the first rule did as well as this one. So only the scenario shows the fault.
 
 ## Scarce servers
 
