@@ -7,8 +7,11 @@
 In `cloud.toml` the joiner and four servers each have 512 MiB and a volume of 3,000 I/Os a second, 125 MB/s and 1 ms. The state has 3.56 GB, so the bound is 28.5 s, and the target 34 s.
 The chain makes 2,000 scattered changes every 2 s, and two more peers are a gang. Before this work, the joiner had 74% of the state when the run was ended after 150 s.
 
-**Every figure is one run at full size, on eight cores of a machine with a load average of 60 to 430.** Counts of I/Os and bytes hold under that load. Times vary by a tenth or more.
+**Unless it says otherwise, each figure is one run at full size, on eight cores of a machine with a load average of 60 to 430.** Counts of I/Os and bytes hold under that load. Times vary by a tenth or more.
 I/Os were read from each node's loop device, and their causes from each thread's counters and from `perf record -e block:block_bio_queue`.
+
+**The result,** at commit 3abc47e7 on 32 quiet cores: joins of 50.1, 49.7 and 49.2 s, which is 1.73 to 1.76 times the bound. The servers were at most 3, 3 and 2 roots behind, and took 3.5 s for the median root.
+The joiner wrote 3.92 GB, and read 0.43 to 0.56 GB in about 58,000 I/Os. `standard.toml` at a scale of 0.15 took 12.0 s there, in one run. [Earlier builds](the-last-blocks-of-a-join.md) took 11.7 s, and were not run beside it.
 
 ## Where the time went
 
@@ -21,6 +24,13 @@ I/Os were read from each node's loop device, and their causes from each thread's
 | waiting | 100 s, for servers | for its volume, one record at a time |
 
 Code took the first 27 s, at one I/O for each.
+
+| after, in the 59 s of the run with 32 and 12 reads below | the joiner | one server |
+|---|---|---|
+| computing | 38 s of one core | 18 s |
+| on disk, writing | 3.96 GB, 32 s | 0.34 GB |
+| on disk, reading | 68,000 I/Os and 0.6 GB for blocks, mostly beside the writes | 148,000 I/Os and 4.3 GB, 49 s. Over half of the bytes were for following. |
+| waiting | 13 s with an idle volume, for servers; 5 s for the last blocks | for its volume |
 
 ## The arithmetic
 
@@ -79,6 +89,11 @@ The joiner alone, from servers that have the state in memory:
 | and a block asks for its pages of slots with those of its accounts. The host had run out of memory, and took the nodes' caches. | 82.5 | 2 |
 
 One aged server that follows 250 changes a second, with 24 reads under way, served a whole join in 61.2 s. That is 465 Mbit/s, and 570 once the code was sent. At 1 ms with no limit on I/Os, the join took 18.1 s.
+
+On the busy machine, a joiner that was killed at 60% for 2 s was synced after 70 s in all, and fetched 286 bytes again. With `--roll-forward never` the join took 176 s, of which 87 s were healing. Both runs kept every promise.
+
+A lone client of one server waited 21 to 26 ms for a balance on average during a join, and 89 to 100 ms at the 99th percentile. In the 8 s after a join that was 14 to 23 ms, and 85 to 125 ms.
+The median was 12 to 16 ms during a join. After one it was 3 to 5 ms, and 12 ms where the server was still catching up.
 
 ## Wrong guesses
 
