@@ -251,6 +251,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Are the tests that changed since 0.1.0 as strict as before?](review-of-changed-tests.md)
 - [The last check of 0.3.0](last-check-of-0.3.0.md)
 - [Are the tests that changed since 0.3.0 as strict as before?](review-of-the-tests-of-0.4.0.md)
+- [A review of the work on slow volumes](review-of-the-work-on-slow-volumes.md)
 - [Tests that only compute run side by side](tests-side-by-side.md)
 
 ### The lab
