@@ -133,3 +133,17 @@ Cut by cells, those would be pieces like any other, and the windows and rests he
 One budget for second copies belongs in `Dispatch::send_copy` and `retry_at_random`, through which all of them pass.
 
 `home-outage.toml` was not looked at.
+
+## Blocks kept slow fellows at rest
+
+One of 126 simulated crowds whose server dies took 90 s to finish, where its test allows 80. Its joiners were 700 ms apart, so all counted as slow.
+One of them asked its fellows for nothing for 15 s at a time. The rule compared their rate with all that arrived, and with no server that was the blocks, which never fall off.
+
+| the 42 crowds at 700 ms, seconds after the server's death | median | the slowest four |
+|---|--:|---|
+| as it was | 10 | 37, 38, 47, 90 |
+| a refused guess rests a fellow for 250 ms, and not for up to 2 s | 10 | 37, 38, 47, 80 |
+| a refusal of a hinted piece starts no long pause while nobody serves | 10 | 22, 42, 49, over 80 |
+| **only ranges and code count as what the other peers deliver** | 8 | 21, 26, 28, 54 |
+
+The first two were wrong guesses. The first of them even made the test pass, with no second to spare.

@@ -263,6 +263,7 @@ Crashes, bit rot and lost files in the store.
 - [A store that had its root back after damage could lose it in a power cut](damage/base-back-but-not-durable.md)
 - [The check after a crash missed a base under a large heal](damage/base-not-checked-after-a-crash.md)
 - [Blocks kept a damaged store ahead of the only peer that could heal it](damage/blocks-outrun-the-healer.md)
+- [A restart after a chain was given up dropped the new chain's saved blocks](damage/give-up-drops-new-blocks.md)
 - [The store's fuzzer took two designed refusals for failures](damage/fuzzer-meets-two-refusals.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [Damage that only a command had met halted the chain](damage/command-meets-damage-first.md)

@@ -98,6 +98,8 @@ pub(crate) struct Chain {
     resumed_blocks: Vec<NextBlock>,
     /// The blocks that it had saved, until they are checked.
     saved_blocks: Vec<SavedBlock>,
+    /// The same beside a base that is given up, newest first. Only parent hashes can tell which chain each is of.
+    unlinked_blocks: Vec<SavedBlock>,
     /// Equivocations that peers have yet to be sent.
     unannounced: Vec<Equivocation>,
 }
@@ -145,6 +147,7 @@ impl Chain {
             is_crossing: false,
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
+            unlinked_blocks: Vec::new(),
             unannounced: Vec::new(),
         }
     }

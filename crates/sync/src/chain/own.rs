@@ -47,8 +47,9 @@ impl Chain {
             self.known.equivocations = Equivocations::default();
             self.unannounced.clear();
         }
+        self.unlinked_blocks.clear();
         if is_given_up {
-            self.saved_blocks.clear();
+            self.unlinked_blocks.extend(self.saved_blocks.drain(..).rev());
         }
         self.resume_links(resume);
         self.recover_handovers(&resume.handovers);
@@ -216,6 +217,22 @@ impl Chain {
         for saved in std::mem::take(&mut self.saved_blocks) {
             restore(self, saved);
         }
+        for saved in std::mem::take(&mut self.unlinked_blocks) {
+            if self.leads_to(&saved.signed.header) {
+                restore(self, saved);
+            } else if saved.number() >= self.headers().oldest_number() {
+                self.unlinked_blocks.push(saved);
+            }
+        }
+    }
+
+    /// Whether `header` is among the trusted headers, or is the parent of one.
+    fn leads_to(&self, header: &Header) -> bool {
+        let headers = self.headers();
+        let child = header.number.checked_add(1).and_then(|number| headers.get(number));
+        let named =
+            [headers.get(header.number).map(TrustedHeader::hash), child.map(|it| it.parent)];
+        named.into_iter().flatten().any(|hash| hash == header.hash())
     }
 
     /// Checks and takes in the header of a download's last pivot.

@@ -10,6 +10,7 @@ use super::slow_fellows::SlowFellows;
 use crate::clock::TICK;
 use crate::crowd::Source;
 use crate::peers::{Peer, Peers};
+use crate::task::Task;
 
 /// A window has what its peers send in this long and so many round trips. Requests come to each peer at
 /// random, so its uplink is busy only if some are always waiting.
@@ -62,15 +63,14 @@ impl Rates {
         sent: Duration,
         now: Duration,
     ) {
-        self.slow_fellows.on_answer(fellow, bytes, sent, self.total(now), now);
+        self.slow_fellows.on_answer(fellow, bytes, sent, now);
     }
 
-    fn total(&self, now: Duration) -> f64 {
-        self.present.iter().map(|it| it.rate(now)).sum()
-    }
-
-    pub(super) fn on_reply(&mut self, source: Source, bytes: usize, now: Duration) {
+    pub(super) fn on_reply(&mut self, source: Source, task: &Task, bytes: usize, now: Duration) {
         self.present[source as usize].on_reply(bytes, now);
+        if task.is_bulk() {
+            self.slow_fellows.on_state(bytes, now);
+        }
     }
 
     /// Empty windows for these `peers`.
@@ -100,7 +100,7 @@ impl Rates {
         let mut windows = Windows {
             limit_bytes,
             asked_bytes: Default::default(),
-            slow_fellows_rest_until: self.slow_fellows.rest_until(self.total(now)),
+            slow_fellows_rest_until: self.slow_fellows.rest_until(now),
             usual_rate: peers.usual_fellows_rate(now),
             now,
             spares_servers,

@@ -95,3 +95,9 @@ fn a_first_peer_with_an_older_fresh_header_costs_a_restarted_download_no_blocks(
 fn blocks_do_not_keep_a_damaged_store_ahead_of_the_peer_that_can_heal_it() {
     simulate(Setup::draw(FIRST_DISTANT_SEED + 190, &[]), false).unwrap();
 }
+
+/// The node is restarted after its operator has given up its chain, and before it is complete on the new one.
+#[test]
+fn saved_blocks_of_the_new_chain_outlast_a_restart_beside_a_base_that_is_given_up() {
+    simulate(Setup::draw(2_240, &[]), false).unwrap();
+}
