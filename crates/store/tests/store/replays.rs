@@ -203,3 +203,12 @@ fn blocks_that_wait_for_a_replay_are_written_once_and_all_outlast_a_power_cut() 
     disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
     assert!(disk.open_store(options()).unwrap().reader().waiting_blocks().unwrap() == saved);
 }
+
+#[test]
+fn a_store_offers_no_replay_that_its_disk_has_no_room_to_finish() {
+    let disk = SimFs::cold();
+    let store = first_state(&disk, options());
+    assert!(store.replay_room_bytes().is_some());
+    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    assert_eq!(store.replay_room_bytes(), None);
+}
