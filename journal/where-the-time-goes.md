@@ -15,6 +15,10 @@ At 391 machines the joiners had one core, which was full, so that run said nothi
 **C. What gives way first when those forty machines are pushed?** In A the joiners' links were full and nothing else was. So every disk is capped at 3,000 I/Os a second and 125 MiB/s,
 the joiners get 1 Gbit/s (`fleet/four-pushed.toml`), and a third of the servers are cut off for 30 s at the peak.
 
+**D. What has the work on slow volumes changed on those machines?** It is C again, with the code that reads ahead and replays missed blocks.
+
+**E. Are servers with the full state back within 15 s of a kill, on those disks, while eight nodes join?** `fleet/four-killed.toml` is A with the disks of C, and kills a third of the honest peers for 5 s.
+
 ## The table
 
 Each column is one run of "Report where the time of a join goes" (`8d12ad8e`), which has the new pages and none of the later work on slow volumes. The state has 200 million leaves (10.2 GB), and a root of 2,000 changes comes every 2 s.
