@@ -144,6 +144,9 @@ One of them asked its fellows for nothing for 15 s at a time. The rule compared 
 | as it was | 10 | 37, 38, 47, 90 |
 | a refused guess rests a fellow for 250 ms, and not for up to 2 s | 10 | 37, 38, 47, 80 |
 | a refusal of a hinted piece starts no long pause while nobody serves | 10 | 22, 42, 49, over 80 |
-| **only ranges and code count as what the other peers deliver** | 8 | 21, 26, 28, 54 |
+| only ranges and code count as what the other peers deliver (`6631989c`) | 8 | 21, 26, 28, 54 |
+| **no rest holds while half of what arrives is blocks** | 8 | 20, 37, 48, 54 |
 
 The first two were wrong guesses. The first of them even made the test pass, with no second to spare.
+The third also changed crowds that have servers. Over five seeds their times went up or down by 4 s and were no worse on average, but two tests of `few_fellows.rs` failed, by 0.5 and 1.5 s. The last row leaves those runs as they were.
+Both tests pass with half a second to spare, so the next change to the engine may well move them.

@@ -307,7 +307,9 @@ fn delete_backup(disk: &SimFs) {
 /// Starts a node on a full disk, and returns it once it waits for room.
 fn wait_for_room(disk: &SimFs) -> Supervisor {
     let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
-    let folder = Folder { fs, path, options: small_files(), room_bytes: ROOM_BYTES };
+    // The first try needs the room of one file.
+    let options = Options { file_bytes: ROOM_BYTES, ..small_files() };
+    let folder = Folder { fs, path, options, room_bytes: ROOM_BYTES };
     let access = Arc::new(Access::new(drop));
     let mut supervisor = Supervisor::start(folder, access.clone()).unwrap();
     disk.set_full(true);

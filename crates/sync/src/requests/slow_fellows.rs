@@ -22,8 +22,6 @@ const MAX_REST_FACTOR: f64 = 16.0;
 #[derive(Debug, Default)]
 pub(super) struct SlowFellows {
     delivered: Downlink,
-    /// The ranges and code from all peers. Blocks do not count, since they go on coming while a download stands still.
-    all_delivered: Downlink,
     rest_until: Duration,
     rest_factor: f64,
     /// What all peers were delivering when the last rest began, in bytes a second.
@@ -31,22 +29,17 @@ pub(super) struct SlowFellows {
 }
 
 impl SlowFellows {
-    /// Notes any peer's useful `bytes` of ranges or code.
-    pub(super) fn on_state(&mut self, bytes: usize, now: Duration) {
-        self.all_delivered.on_reply(bytes, now);
-    }
-
     /// Notes a far `fellow`'s answer of so many `bytes` to a request that was `sent` then.
     pub(super) fn on_answer(
         &mut self,
         fellow: &mut Peer,
         bytes: usize,
         sent: Duration,
+        total_rate: f64,
         now: Duration,
     ) {
         let Some(time) = fellow.slow_piece_time().map(|it| it.min(PATIENCE)) else { return };
         self.delivered.on_reply(bytes, now);
-        let total_rate = self.all_delivered.rate(now);
         let rate = self.delivered.rate(now).max(1.0);
         let factor = ((total_rate - rate) / (rate * NEGLIGIBLE_FACTOR)).min(MAX_REST_FACTOR);
         if factor <= 1.0 {
@@ -62,7 +55,7 @@ impl SlowFellows {
     }
 
     /// Until when all of them are asked for no ranges or code. Every rest ends if the other peers fall off.
-    pub(super) fn rest_until(&self, now: Duration) -> Option<Duration> {
-        (self.all_delivered.rate(now) > self.total_rate / 2.0).then_some(self.rest_until)
+    pub(super) fn rest_until(&self, total_rate: f64) -> Option<Duration> {
+        (total_rate > self.total_rate / 2.0).then_some(self.rest_until)
     }
 }

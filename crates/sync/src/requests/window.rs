@@ -47,6 +47,8 @@ const PEAK_MEMORY: Duration = Duration::from_secs(8);
 #[derive(Debug, Default)]
 pub(super) struct Rates {
     present: [Downlink; Source::ALL.len()],
+    /// The part of all that which is blocks.
+    blocks: Downlink,
     peaks: [f64; Source::ALL.len()],
     /// The empty windows, and when they were worked out.
     windows: Option<Windows>,
@@ -63,14 +65,24 @@ impl Rates {
         sent: Duration,
         now: Duration,
     ) {
-        self.slow_fellows.on_answer(fellow, bytes, sent, now);
+        self.slow_fellows.on_answer(fellow, bytes, sent, self.total(now), now);
+    }
+
+    fn total(&self, now: Duration) -> f64 {
+        self.present.iter().map(|it| it.rate(now)).sum()
     }
 
     pub(super) fn on_reply(&mut self, source: Source, task: &Task, bytes: usize, now: Duration) {
         self.present[source as usize].on_reply(bytes, now);
-        if task.is_bulk() {
-            self.slow_fellows.on_state(bytes, now);
+        if matches!(task, Task::Blocks(_)) {
+            self.blocks.on_reply(bytes, now);
         }
+    }
+
+    /// Slow fellows rest for the sake of other peers' state. Blocks go on coming while a download stands still.
+    fn slow_fellows_rest_until(&self, now: Duration) -> Option<Duration> {
+        let total = self.total(now);
+        self.slow_fellows.rest_until(total).filter(|_| self.blocks.rate(now) < total / 2.0)
     }
 
     /// Empty windows for these `peers`.
@@ -100,7 +112,7 @@ impl Rates {
         let mut windows = Windows {
             limit_bytes,
             asked_bytes: Default::default(),
-            slow_fellows_rest_until: self.slow_fellows.rest_until(now),
+            slow_fellows_rest_until: self.slow_fellows_rest_until(now),
             usual_rate: peers.usual_fellows_rate(now),
             now,
             spares_servers,
