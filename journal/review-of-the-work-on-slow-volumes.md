@@ -62,3 +62,15 @@ The changes were read, and the suites were not run for this review. No seed was 
 | The lab's flood, the garbage peer, and the fuzzer of packed ranges | **Stricter.** They also send compressed ranges. The garbage peer sends them in place of some plain ones. |
 | The round trips of requests | As strict. Half of the requests for diffs are now by hash. |
 | The test of the default of `--delta-memory` | It went with that flag. |
+
+## The last changes
+
+Another reader judged these from the code alone. The verdicts are model-labelled.
+
+| change | verdict |
+|---|---|
+| The supervisor's tests of a full disk give the store files as large as the room that they wait for, since P52 has changed. | As strict. No unit test covers the doubling of that room. |
+| The known issue about large codes bounds each of four seeds, and needs one to show the issue. Seed 23 no longer does. | As strict on the product, and a weaker alarm. |
+| Saved blocks beside a base that is given up wait for a link. | Sound. |
+| Slow fellows do not rest while half of what arrives is blocks. | Sound. |
+| A replay needs room to finish. | Safe, but it counted gathered blocks twice, and its test passed without the deltas' share. Both are mended. |

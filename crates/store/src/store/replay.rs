@@ -48,7 +48,8 @@ impl Store {
         }
         let room_bytes = self.maintenance.room_for_replay(&self.writer);
         let block_bytes = (room_bytes + self.writer.options().saved_blocks_bytes()) as u64;
-        let bytes = block_bytes + self.bytes_to_replay(block_bytes);
+        let gathered_bytes = self.writer.shared().blocks.extra_bytes();
+        let bytes = block_bytes.saturating_sub(gathered_bytes) + self.bytes_to_replay(block_bytes);
         self.maintenance.has_disk_for(&self.writer, bytes).then_some(room_bytes)
     }
 

@@ -209,6 +209,7 @@ fn a_store_offers_no_replay_that_its_disk_has_no_room_to_finish() {
     let disk = SimFs::cold();
     let store = first_state(&disk, options());
     assert!(store.replay_room_bytes().is_some());
-    disk.set_capacity(Some(disk.used_bytes() + 100_000));
+    // That is room for the blocks, and not for their deltas.
+    disk.set_capacity(Some(disk.used_bytes() + (16 << 20)));
     assert_eq!(store.replay_room_bytes(), None);
 }
