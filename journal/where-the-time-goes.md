@@ -95,6 +95,36 @@ Of the honest nodes that were cut off, 23 were synced within 12 s of the cut's e
 - **A node blamed the wrong cause.** While a disk read slowly, the node said that it was not taking writes, and advised more memory. [It now names the slow disk](coming-back.md).
 - In B, 42 joiners doubted their own trie once or twice, since unrelated liars had altered replies about the same place. None did in C. Their heals took 3 s at most, so the doubt cost no time that shows.
 
+## After the work on slow volumes
+
+D and E are one run each of "Test that a replay needs room to finish" (`6631989c`), on forty other machines. Every disk had 3,000 I/Os a second and 125 MiB/s. Every joiner was audited, and all 628,838 reads were right.
+
+| | C: pushed, before | D: pushed, after | E: 250 Mbit/s, a third killed |
+|---|--:|--:|--:|
+| the limit, s | 87 | 87 | 295 |
+| synced, s: half / last | 125 / 142 | 121 / 160 | 296 / 298 |
+| the download has ended, s: half / last | 124 / 141 | 119 / 158 | 295 / 298 |
+| a request, s: typical; slowest 1% | 0.21; 1.22 | 0.26; 1.22 | 0.86; 1.72 |
+| a joiner's link: receiving; waiting for the processor; for the disk, % | 58; 32; 7 | 58; 33; 6 | 99; 0; 0 |
+| joiners' cores: programs; kernel; disk; withheld; idle, % | 41; 33; 11; 12; 4 | 38; 35; 9; 14; 4 | 24; 21; 7; 5; 43 |
+| servers' cores, the same | 27; 26; 11; 6; 29 | 29; 27; 3; 8; 32 | 31; 25; 1; 7; 36 |
+| roots on time | 89.9%, with the cut | 92.0%, with the cut | 98.7% |
+| back from the cut, s | 7 to 12, and one 41 | 9 to 14 | |
+| answers again after a kill, s: half / 90% / last | | | 11.6 / 19.6 / 22.7 |
+
+**The pushed join gained nothing that these runs can show.** Its limit was the processor, and still is. The last joiner of D had 27% of its cores withheld, and needed 155 s of processor time where the others took 107 to 127.
+The longest wait for the disk fell from 40 s to 18. Servers waited less for theirs, but C had two machines with bad disks.
+
+**24 of the 28 servers were back within 15 s of a kill.** The others took up to 23 s. One machine's core was 85% taken over the whole run, and its nodes were the latest with their roots. Up to three servers share each core and each disk.
+
+### What stands in the way
+
+| | the measurement |
+|---|---|
+| A joiner at 1 Gbit/s needs more than two of these cores. | They were 4% idle. The node had under half of them, and Keccak alone 13%. The rest went to the tunnel, the lab's relay, the kernel and the host. |
+| Roots are late on a full core. | Applying blocks is half of a server's time, at 0.85 of its cost in 0.3.0 where the aim was 0.45. |
+| [A join from aged cloud servers](a-join-on-cloud-volumes.md) takes 1.75 times its bound. | Following takes three quarters of each server's I/Os, while its deltas do not fit in memory. The stores here were young, and do not show that. |
+
 ## For the next run
 
 The 500 machines took nine minutes to start. Half had generated the state after 171 s, and the last after 279. The audits of the joiners took up to five minutes.
