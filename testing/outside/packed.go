@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/klauspost/compress/zstd"
 )
 
 type leaf struct {
@@ -28,12 +29,13 @@ type unpacker struct {
 // unpack returns the leaves of an Accounts or a Storage message.
 func unpack(message []byte, ofAccounts bool) []leaf {
 	answer := decode[struct {
-		ID, Size            uint64
-		Counts              []uint32
-		Bytes, Bits, Values []byte
-		Proof               [][]byte
+		ID, Size    uint64
+		Counts      []uint32
+		Bytes, Bits []byte
+		Values      rlp.RawValue
+		Proof       [][]byte
 	}](message)
-	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits, values: answer.Values}, 0
+	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits, values: plainValues(answer.Values)}, 0
 	u.accounts(u.number())
 	for i, count := range answer.Counts {
 		if ofAccounts && i%2 == 0 {
@@ -49,6 +51,22 @@ func unpack(message []byte, ofAccounts bool) []leaf {
 		panic("the packed leaves do not add up")
 	}
 	return u.leaves
+}
+
+var decompressor, _ = zstd.NewReader(nil) // only an option can make it fail
+
+// plainValues reads a string, or lark/3's list of one shorter string that has it compressed.
+func plainValues(field rlp.RawValue) []byte {
+	if kind, _, _, _ := rlp.Split(field); kind != rlp.List {
+		return decode[[]byte](field)
+	}
+	compressed := decode[[1][]byte](field)[0]
+	values, err := decompressor.DecodeAll(compressed, nil)
+	check(err)
+	if len(compressed) >= len(values) {
+		panic("the compressed values are not shorter")
+	}
+	return values
 }
 
 func (u *unpacker) accounts(count int) {
