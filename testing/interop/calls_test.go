@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -283,7 +285,12 @@ func TestABackupOfAnUnknownChainRunsNoCallUntilItsForkIsNamed(tt *testing.T) {
 			return exec.Command(larkspur.Binary, append([]string{"pin", backup, "--root", chain.Head().Root.Hex(), "--http", address}, flags...)...)
 		})).Client()
 	}
-	totalSupply, named := fields{"to": token, "data": "0x18160ddd"}, pin("--evm-fork", "osaka")
+	totalSupply := fields{"to": token, "data": "0x18160ddd"}
+	t.equal("the supply by the described fork", t.callOn(pin(), "eth_call", totalSupply).Result, common.BigToHash(supply))
+
+	// A backup of release 0.3.0 does not have what the source has described.
+	t.check(os.Remove(filepath.Join(backup, "forks.larkspur-seen")))
+	named := pin("--evm-fork", "osaka")
 	t.equal("the code without a fork", t.callOn(pin(), "eth_call", totalSupply).Code, -32004)
 	t.equal("the supply", t.callOn(named, "eth_call", totalSupply).Result, common.BigToHash(supply))
 	genesis := chain.Eth.BlockChain().Genesis().Hash()
