@@ -74,3 +74,5 @@ Another reader judged these from the code alone. The verdicts are model-labelled
 | Saved blocks beside a base that is given up wait for a link. | Sound. |
 | Slow fellows do not rest while half of what arrives is blocks. | Sound. |
 | A replay needs room to finish. | Safe, but it counted gathered blocks twice, and its test passed without the deltas' share. Both are mended. |
+| The outside check's relay reads compressed values. It had stopped at the first. | Slightly looser: the relay does not check that the asker has sent `Compress`. The check's own askers still refuse that form. |
+| A pinned backup now runs calls by its saved forks. Its test asserts that, and then makes its old assertions without the file. | As strict. **Open:** a backup copies the saved forks, and not those in memory, so a description that is not saved yet is missing. That was read, and not reproduced. |

@@ -274,7 +274,7 @@ func TestCastCallsATokenOnOurOwnNetworkAndOnItsBackup(tt *testing.T) {
 	}
 }
 
-func TestABackupOfAnUnknownChainRunsNoCallUntilItsForkIsNamed(tt *testing.T) {
+func TestABackupOfAnUnknownChainRunsNoCallUnlessItsForkIsSavedOrNamed(tt *testing.T) {
 	t := begin(tt)
 	chain, node, token := t.tokenFollower()
 	backup := t.newPath("backup")

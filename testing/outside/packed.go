@@ -26,8 +26,12 @@ type unpacker struct {
 	width               int // of the low part of its gaps
 }
 
-// unpack returns the leaves of an Accounts or a Storage message.
+// unpack returns the leaves of an Accounts or a Storage message to an asker that has never sent Compress.
 func unpack(message []byte, ofAccounts bool) []leaf {
+	return unpackBy(func(values rlp.RawValue) []byte { return decode[[]byte](values) }, message, ofAccounts)
+}
+
+func unpackBy(readValues func(rlp.RawValue) []byte, message []byte, ofAccounts bool) []leaf {
 	answer := decode[struct {
 		ID, Size    uint64
 		Counts      []uint32
@@ -35,7 +39,7 @@ func unpack(message []byte, ofAccounts bool) []leaf {
 		Values      rlp.RawValue
 		Proof       [][]byte
 	}](message)
-	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits, values: plainValues(answer.Values)}, 0
+	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits, values: readValues(answer.Values)}, 0
 	u.accounts(u.number())
 	for i, count := range answer.Counts {
 		if ofAccounts && i%2 == 0 {

@@ -277,7 +277,7 @@ func leaves(id byte, message []byte) (names []string) {
 	}
 	switch id - 1 {
 	case getAccounts, getStorage:
-		for _, leaf := range unpack(message, id-1 == getAccounts) {
+		for _, leaf := range unpackBy(plainValues, message, id-1 == getAccounts) {
 			names = append(names, string(leaf.key[7:])+string(leaf.value))
 		}
 	case getAccountRange:
