@@ -56,7 +56,7 @@ The peers of a machine share one copy of the first state, and its page cache. Th
 | from a root to a server, s: typical; slowest 1% | 0.8; 9.6 | 0.6; 3.1 | 0.8; 33 |
 | reads that were checked, all right | 6,050,323 | 550,361 | 217,964 |
 
-With eight joiners, the one at 90% is the last. Sending is in "kernel". The shares by thread leave out the threads that append to the log, which end with their file; `perf` gave those a tenth to a fifth of the node's time in A.
+With eight joiners, the one at 90% is the last. Sending is in "kernel". The shares by thread leave out the threads that append to the log, which end with their file; `perf` gave those about a fifth of the time of two joiners in A.
 Every joiner was audited, and no promise was broken.
 
 ## Why the last were last
