@@ -91,7 +91,7 @@ outside-upgrades: build build-releases setup-go
 build-releases: setup
 	scripts/upgrades build
 
-## bench: the joins of docs/results/speed.md, three times each; cases and flags go in BENCH
+## bench: joins in many scenarios, three times each; cases and flags go in BENCH
 bench: build
 	@scripts/need python3
 	scripts/bench $(BENCH)

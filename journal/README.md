@@ -118,6 +118,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)
 - [Coming back: missed blocks in one pass, and not a heal](coming-back.md)
+- [A replay writes on trial, so a wrong block costs no held root](a-replay-on-trial.md)
+- [Trying to break the last changes of 0.4.0](breaking-the-last-changes-of-0.4.0.md)
 - [A node confirms only the blocks that it has checked](confirming-only-what-was-checked.md)
 - [After a reorganisation the store goes back to the common ancestor](going-back.md)
 
@@ -127,6 +129,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
 - [A join on cloud volumes](a-join-on-cloud-volumes.md)
+- [A join at the largest size](a-join-at-the-largest-size.md)
+- [A slow volume, shared among blocks, answers and compaction](a-slow-volume-shared-with-answers.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
 - [One sequence for all damage](one-recovery.md)
@@ -207,6 +211,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A crowd is spread by drawing its peers again, and by a quota for each](spreading-a-download.md)
 - [Crowds and outages on many machines](crowds-on-many-machines.md)
 - [Where the time of a join goes, at full size](where-the-time-goes.md)
+- [The brief's test, with outages](the-run-on-a-thousand-machines.md)
+- [What a node costs when a core has several](the-cost-of-an-idle-node.md)
 - [Runs on up to 275 machines, and a projection without sharing](runs-on-up-to-275-machines.md) (replaced)
 
 ### Running a node
@@ -224,6 +230,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A read's cost was its change of threads, and then its page](rpc-speed.md)
 - [A block's changes are found by comparing tries](changes-for-indexers.md)
 - [Other clients' messages, the admin calls, and a backup as a stream](fleet.md)
+- [The manual, read by a newcomer](the-manual-read-by-a-newcomer.md)
 
 ### Testing
 
@@ -250,8 +257,13 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Hundreds of real nodes in virtual time](many-nodes.md)
 - [Are the tests that changed since 0.1.0 as strict as before?](review-of-changed-tests.md)
 - [The last check of 0.3.0](last-check-of-0.3.0.md)
+- [The last check of 0.4.0](last-check-of-0.4.0.md)
+- [The last check of 0.4.0: the promises](last-check-of-0.4.0-promises.md)
+- [The last check of 0.4.0: the reproducers](last-check-of-0.4.0-reproducers.md)
 - [Are the tests that changed since 0.3.0 as strict as before?](review-of-the-tests-of-0.4.0.md)
 - [A review of the work on slow volumes](review-of-the-work-on-slow-volumes.md)
+- [The tests and the records of 0.4.0: eased tests, and a test for each open bug](tests-and-records-of-0.4.0.md)
+- [A review of the last changes of 0.4.0](review-of-the-last-changes-of-0.4.0.md)
 - [Tests that only compute run side by side](tests-side-by-side.md)
 
 ### The lab
@@ -270,6 +282,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Measuring
 
+- [The figures of 0.4.0](figures-of-0.4.0.md)
+- [Results before 0.4.0](results-before-0.4.0.md) (replaced)
 - [Earlier results for speed, cost and attacks](earlier-results.md) (replaced)
 - [The first version is the baseline](first-version.md)
 - [What the fixes for correctness cost a join](cost-of-correctness.md)

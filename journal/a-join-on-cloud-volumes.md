@@ -1,6 +1,6 @@
 # A join on cloud volumes
 
-**Status: stands. The target of 1.2 times the bound is not met.**
+**Status: stands, but [later work](a-slow-volume-shared-with-answers.md) has changed the stripes and brought the join to 1.35 times the bound. The target of 1.2 is not met.**
 
 ## The problem
 

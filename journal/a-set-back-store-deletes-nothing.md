@@ -63,6 +63,9 @@ The only lock was on the folder, and NFS keeps that to one machine. A writer now
 | The file is removed with the lock | A refused or stopped folder is as it was, and a copy by hard links shares no lock. |
 | A start also tests the lock of `http@ADDRESS` | It shows a released node on another machine, and a node whose lock files were deleted. |
 | A disk too full for the file opens without it | The store has to be compacted. The address file, which is renamed and not made, still keeps a second node out. |
+| A node refuses a mount with `nolock`, `local_lock` or `nobrl` | Every lock succeeds there. A file that names the owner's boot would spare a lone machine the remount, but needs a person after each power cut. |
+
+The refusal was tried only against a made-up table of mounts. A FUSE share that keeps its locks local looks like one that passes them on, and one machine cannot test which it is.
 
 Two FUSE mounts stood for the machines. Real NFS was not run. A program that has only `Store::open` is not protected from another machine once somebody deletes its lock file,
 and `pin` keeps out only the nodes of its own machine.

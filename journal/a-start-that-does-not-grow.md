@@ -1,5 +1,7 @@
 # A start after a crash does not grow with the state
 
+**Its estimates for 180 GB are overturned:** [a run at 20 GB](a-join-at-the-largest-size.md#a-kill) gives about a minute, and not 19 s.
+
 ## The problem
 
 A cloud machine (a tenth of the state in memory, an aged store, 3,000 I/Os a second, 125 MB/s, 1 ms) should answer again 15 s after a kill or a power cut, at any size of state.

@@ -1,7 +1,7 @@
 # Measuring against go-ethereum
 
 **Status: partly replaced.** The method stands. The figures are of the first store and of healing node by node, both since replaced;
-[the current ones](../docs/results/cost.md#against-go-ethereum) are elsewhere.
+[the current ones](results-before-0.4.0.md#against-go-ethereum) are elsewhere.
 
 **Problem.** The targets, on 20 million leaves and 4 cores, are a join 15 times faster on 15 times
 less CPU, a third of the servers' CPU, and a heal of 63 roots 20 times faster.

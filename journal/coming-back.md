@@ -1,6 +1,6 @@
 # Coming back: missed blocks in one pass, and not a heal
 
-**Status: stands.** The aim was the lesser of 1.25 times a new join and 1.5 times the reads for what was missed. **A long absence takes 1.15 to 1.35 times a join, so it met that in one run of three.**
+**Status: stands, but a replay no longer compares its root with no way back: see [A replay writes on trial](a-replay-on-trial.md).** The aim was the lesser of 1.25 times a new join and 1.5 times the reads for what was missed. **A long absence takes 1.15 to 1.35 times a join, so it met that in one run of three.**
 An absence for which no peer has the blocks still misses it by far.
 
 ## The problem
@@ -62,4 +62,3 @@ The first pass reads 1.07 GB in 14,000 I/Os and 36 s, which is the volume's rate
 - The first ordinary blocks after a pass bring steps of compaction of up to 10 s at this scale. The node was stale again for 2 to 8 s after it had synced.
 - A kill costs more than the time that it is down. The check of the newest files shares the volume with the pass, and more blocks are missed.
 - Each block takes at least 16 KiB of the room for gathering, so many tiny blocks take more passes than the memory needs.
-- A node that goes on with a pass after a restart says `downloading` for a moment.

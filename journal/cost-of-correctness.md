@@ -59,7 +59,7 @@ By the medians the standard join takes 0.3% longer, and `treadmill` 0.1%.
 
 ## From 0.2.0 to 0.3.0
 
-[The results](../docs/results/speed.md#against-020) have the runs. By the medians, `standard` takes as long as before, `fast-chain` 1% longer, and the median joiner of `flash-crowd` 7% longer, with 18% more memory at its peak.
+[The results](results-before-0.4.0.md#against-020) have the runs. By the medians, `standard` takes as long as before, `fast-chain` 1% longer, and the median joiner of `flash-crowd` 7% longer, with 18% more memory at its peak.
 The third run of the new code waited 1,991 s in all for its host's processors, and the other five 9 to 20 s. It is kept, and gives two of the README's figures.
 They replace single runs: 0.935 for `fast-chain` at `9d9b6df1` (109 s, 602 MiB, and 469 s for the servers), and 1.02 and 1.33 for `flash-crowd` at `cdd8df43`.
 

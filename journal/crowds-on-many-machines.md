@@ -113,3 +113,24 @@ The few that took over 125 s were not traced. No node warned that it could not b
 Joiners now pass on state in the model. Two constants are fitted to D: trading begins after 14 s, and fills nine tenths of what the servers leave of a link.
 We first tried to make that delay grow with the number of joiners to a server. But a hundred at four servers lose about 2 s, forty at ten servers over real TCP about 20, and a thousand at ten about 15, so there is no such law.
 For a join of an hour the delay does not matter.
+
+## The figures as they were published for 0.3.0
+
+### Faults
+
+`outages-tenfold` has 1,840 peers, eight to each machine of two cores, and 160 joiners of one core. It has 80 million leaves, which fits the disks that can lose power. The faults strike whole machines, of servers and of joiners.
+A third are cut off from the rest and from the chain for 30 s. Another third lose power 50 s later, for about 5 s, and with it every write that was not synced.
+
+The untouched nodes stayed synced, and within four roots. All 160 joins ended, in 0.93 to 2.1 times a plain copy, outages included.
+Promise 3 was checked for a sixteenth of the joiners, from the request logs of all machines (`merge --request-logs`). At most 42 MB were fetched again, of the 128 MiB allowed.
+
+### Crowds
+
+Both crowds join from ten honest servers and two bad ones, and each joiner has 15 Mbit/s each way.
+
+In `crowd-tenfold`, each of 378 joiners has its own machine and its real address, and nothing passes through the lab. There are three regions, with round trips of 80 to 200 ms and 0.5% of packets lost each way between them.
+Packets have 1,500 bytes, and TCP uses BBR. The bound is a timed plain copy, of 83 s. The servers fell up to four roots behind, where the aim is two.
+At 50 Mbit/s the tunnels fill the joiners' cores, and the slowest of forty took 1.93.
+
+In `thousand`, 25 joiners share each machine of eight cores, and the lab makes their links. The bound is 54 s, and nearly all the loss is in the first 20 s, while they find each other.
+The lab gives each server a slot for every joiner. That filled the servers' cores, and they fell up to six roots behind.

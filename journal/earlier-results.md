@@ -1,6 +1,6 @@
 # Earlier results for speed, cost and attacks
 
-**Replaced** by [speed](../docs/results/speed.md), [cost](../docs/results/cost.md) and [under attack](../docs/results/attacks.md). After the first section come those pages as they stood before,
+**Replaced** by [speed](results-before-0.4.0.md#how-fast-a-join-is), [cost](results-before-0.4.0.md#what-a-node-costs) and [under attack](results-before-0.4.0.md#under-attack). After the first section come those pages as they stood before,
 so their *now* and *present code* are of older commits.
 
 ## Runs of the last set that gave no figure
@@ -73,7 +73,7 @@ The states are at full size, and joiners roll forward, as they do by default. Ev
 |---|--:|--:|--:|---|
 | `standard`: 200 million leaves, 1 Gbit/s, 16 of 50 peers bad | 0.97 | 0.927, 0.913, 0.913 | 0.912, 0.909 | two runs |
 | `ten-gig`: 10 Gbit/s, twelve cores, with `seed = 2` | 1.5 | 7.13, 3.80, 3.63 | 1.72, 1.35, 1.54 | **missed** |
-| `one-core`: 1 Gbit/s on one core | 1.1, with AVX-512 | 1.53, 1.41, 1.41 | 1.20, 1.31, 1.23 | [1.02 with AVX-512](../docs/results/cost.md) |
+| `one-core`: 1 Gbit/s on one core | 1.1, with AVX-512 | 1.53, 1.41, 1.41 | 1.20, 1.31, 1.23 | [1.02 with AVX-512](results-before-0.4.0.md#what-a-node-costs) |
 | `treadmill`: the pivot is lost again and again | 1.0 | 0.927, 0.928, 0.929 | 0.926, 0.926 | two runs |
 | `churn`: 5,000 changes a second | 1.03 | 0.960, 0.954, 0.955 | 0.946, 0.943 | two runs |
 | `giant`: 50 thin peers behind one tree | 1.0 | 1.13, 1.15, 1.05 | 0.942, 0.943, 0.954 | |
@@ -104,7 +104,7 @@ No server lagged more than 2 roots; in `giant` they had lagged 4. No estimate of
 **`crowd`**, in which 100 nodes join while a fifth of the servers fail, was run in the same way on all cores, but with commit `bdd23d9`. The slowest 1% took 0.72, 0.69 and 0.78,
 against 0.77, 0.82 and 0.74 before. That is so low partly because bad peers helped: the plain copy counts nothing from sly peers, or from joiners that have finished.
 
-[Under attack](../docs/results/attacks.md) has `laggard`, `waster` and `siege`, and [Cost](../docs/results/cost.md) has 1.5 billion leaves and the comparison with go-ethereum.
+[Under attack](results-before-0.4.0.md#under-attack) has `laggard`, `waster` and `siege`, and [Cost](results-before-0.4.0.md#what-a-node-costs) has 1.5 billion leaves and the comparison with go-ethereum.
 
 ### By healing alone
 
@@ -232,7 +232,7 @@ At commit `376bb10`, under a load of 55 to 75. In the first two the joiner had c
 | the same with the default settings | 3.42 | 381 | 595 | 11 |
 
 The one core is busy for 96 to 99% of its join, so there is little to spare: on a core that other work shared, commit `461cd64` had a ratio of 1.23.
-`ten-gig` shared its cores and its disk here, so its ratio says little. [Speed](../docs/results/speed.md) has it on a quiet machine, and the joins with AVX2.
+`ten-gig` shared its cores and its disk here, so its ratio says little. [Speed](results-before-0.4.0.md#how-fast-a-join-is) has it on a quiet machine, and the joins with AVX2.
 On that link half of the memory [is the allocator's](a-joiners-memory.md). The lab is not the limit: on four cores of its own, `larkspur-lab links` carried
 9,999.7 Mbit/s over eight connections with 2.4 of them, and 31 Gbit/s over sixteen connections with no limit.
 

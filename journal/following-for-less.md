@@ -7,7 +7,7 @@ took 77 ms a root: 57 in the writer, 10 in the network and 6 in the engine. The 
 
 Unless it says otherwise, a figure is from a virtual Xeon of 32 cores under a load of 70 to 500, where one binary varies by a
 quarter. So the binaries that are compared ran at the same time, and for the store alone on the same core.
-[What a node costs](../docs/results/cost.md#following) has the commands. In all, a node went from 79 ms to 66, and from about 104 to 87 with a
+[What a node costs](results-before-0.4.0.md#following) has the commands. In all, a node went from 79 ms to 66, and from about 104 to 87 with a
 cold cache: **both aims are missed**.
 
 **The first guess was wrong.** Each change reads and checksums its whole page, 22 MB for a block of 158 kB, and that was taken to

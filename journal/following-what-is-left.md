@@ -3,7 +3,7 @@
 **Status: stands.** The aims of 45 ms a root, and of 80 with a cold cache, are **missed**: 64 and 91.
 
 All figures are from a virtual Xeon of 32 cores under a load of 50 to 165. Variants were compared as nodes of one network, at the same time, by giving the lab
-a wrapper as `--larkspur`. [What a node costs](../docs/results/cost.md#following) has the commands.
+a wrapper as `--larkspur`. [What a node costs](results-before-0.4.0.md#following) has the commands.
 
 ## The allocator
 

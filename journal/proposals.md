@@ -30,7 +30,7 @@ The store keeps the plan of the last block that was proposed on the head, with t
 So a commit is a plain submission, and the engine knows nothing of proposals. The same block from a peer or from `larkspur submit` gets the plan too.
 One plan may take a tenth of the memory, so only one is kept. A proposal that was made on another proposal is planned again at its commit.
 
-By itself the kept plan takes a commit of 200 changes from 7.7 to 3.8 ms. With 20,000 changes on ten million leaves it goes from 90 to 40 ms. [All figures](../docs/results/cost.md#proposing-and-committing), with the method.
+By itself the kept plan takes a commit of 200 changes from 7.7 to 3.8 ms. With 20,000 changes on ten million leaves it goes from 90 to 40 ms. [All figures](results-before-0.4.0.md#proposing-and-committing), with the method.
 
 ## The RPC
 

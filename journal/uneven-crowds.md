@@ -115,7 +115,7 @@ With real processes at a fifth, on cores that were full, it took 0.46: the site'
 
 ## At full size
 
-[The results](../docs/results/speed.md#uneven-crowds) have three runs of each scenario with real processes. Thin joiners now finish in 43 to 51 s, where one alone takes 38.
+[The results](results-before-0.4.0.md#uneven-crowds) have three runs of each scenario with real processes. Thin joiners now finish in 43 to 51 s, where one alone takes 38.
 The servers of `scarce-origin.toml` still send 1.8 to 1.9 copies, which is far more than in the small runs, and was not traced.
 The site's link carried 0.05 to 0.10 copies, against 0.09 to 0.12 before. So the rule for local servers has shown a clear gain only in the simulator, and why it fails to hold with real processes was not traced either.
 

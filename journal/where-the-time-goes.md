@@ -78,7 +78,7 @@ Every joiner was audited, and no promise was broken.
 | of the rest: those that were under 15% idle | 83 | 15% | 57% | 20% | 74% |
 | and those with time to spare | 307 | 1.9% | 34% | 24% | 54% |
 
-Each member of the gang tries to dial all 1,164 honest nodes every 0.4 s, so its own cost grows with the network. That is the likely reason why a machine with one is full, but the gang's process was not profiled there.
+**This paragraph's reason is wrong:** [a member dials 48](the-run-on-a-thousand-machines.md#the-set-up). Each member of the gang tries to dial all 1,164 honest nodes every 0.4 s, so its own cost grows with the network. That is the likely reason why a machine with one is full, but the gang's process was not profiled there.
 The attack is fair, and the attacker's use of its victim's core is not. Yet the machines without one miss the aim too.
 
 In A, 158 of the 219 late roots were on two machines whose disks took 18 ms for a read, on average, where another's took 0.3. For a minute their nodes fell up to 33 roots behind.

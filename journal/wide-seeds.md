@@ -13,4 +13,6 @@
 **Cost.** The first 20 take about 40 s of processor time, and are what the tests run. Four of the next 20 took 87 to 186 s each on shared cores. They passed, at a time when lag was not judged.
 One of them, 4000000000032, needed 357 simulated seconds to settle after its faults. That was not traced.
 
+[A later sweep](last-check-of-0.4.0.md#the-wide-seeds) had 19 failures in about 600 seeds.
+
 **Left.** Nothing draws `--memory` as a whole, or blocks of tens of thousands of changes. Real processes are tested with fixed values.

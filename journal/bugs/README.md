@@ -5,7 +5,7 @@ and whether a later design has replaced the fix. Its names and figures are those
 
 ## Open
 
-A test whose name begins with `known_issue_` runs with the others, and is expected to fail. This table has every such test.
+A test whose name begins with `known_issue_` runs with the others, and is expected to fail. It first asserts that the bug has not become worse, and then fails with a message that `should_panic` names. This table has every such test.
 
 | bug | test |
 |---|---|
@@ -18,6 +18,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [An orphan that the source names as latest is followed](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
+| [A heal that never ends on a full processor is not called stuck](../heals-on-a-full-processor.md) | `known_issue_a_node_whose_one_heal_pass_gets_no_further_while_state_trickles_in_is_stuck` |
 | [Chosen keys make small blocks slow](room/chosen-keys-make-blocks-slow.md) | `known_issue_no_choice_of_keys_makes_a_page_larger_than_hashed_keys_can` |
 | [A store with smaller pages than any node uses can pass its limit](room/smaller-pages-pass-the-limit.md) | `known_issue_pages_smaller_than_a_nodes_keep_those_folders_within_their_limit` |
 | [Unchecked blocks that are larger than the slack pass the size limit](room/unchecked-blocks-take-room.md) | `known_issue_unchecked_blocks_that_are_larger_than_the_slack_keep_within_the_size_limit` |
@@ -29,7 +30,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Blocks lose their priority behind a queue that is not ours](following/blocks-wait-in-the-modem.md) | `known_issue_such_a_downlink_leaves_the_modem_empty_for_blocks` |
 | [A node with two slots needs minutes to try dozens of peers](connections/two-slots-among-many.md) | `known_issue_a_node_with_two_slots_tries_44_subnets_within_a_minute` |
 | [Old blocks take more memory than the simulator allows a tiny state](room/old-blocks-pass-memory.md#what-is-left) | `known_issue_a_stores_memory_does_not_grow_with_its_old_blocks` |
-| [A late peer can cost a join four slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
+| [A late peer can cost a join two slow heals](sync/late-peer-keeps-every-pivot.md#what-is-left) | `known_issue_that_peer_does_not_double_the_time_of_a_join` |
 | [A crowd that joins a very small state takes over three times its bound](../filling-a-crowds-links.md) | `known_issue_a_crowd_joins_from_two_servers_in_about_the_time_of_one_copy` |
 | [A gang that calls on every node gets most of a joiner's dials](discovery/gang-calls-on-everyone.md) | `known_issue_a_clique_that_calls_on_new_bootnodes_before_honest_nodes_do_gets_about_its_share` |
 | [One liar can give a new node behind NAT a wrong address for a time](discovery/liar-gets-a-turn.md) | `known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address` |
@@ -37,11 +38,27 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A code that is larger than `--checkpoint-bytes` passes that limit](sync/code-passes-the-checkpoint-limit.md) | `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it` |
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
+| [A node confirms no block while a large code holds up its only witness](blocks/large-code-holds-up-a-vote.md) | `known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness` |
+| [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md) | `known_issue_a_draft_is_not_confirmed_for_an_empty_peer_that_shows_its_header` |
+| [After a block is given up, a lagging peer can shorten the node's trust](trust/lagging-peer-shortens-trust.md) | `known_issue_a_lagging_peer_does_not_shorten_the_trust_of_a_node_that_has_given_up_its_block` |
+| [A power cut can leave the probe for room in the folder](room/probe-outlasts-a-power-cut.md) | `known_issue_a_power_cut_while_a_node_probes_for_room_leaves_no_probe_in_its_folder` |
+| [Two synced nodes with one key push each other off their peer, with no warning](connections/twins-get-no-warning.md) | `known_issue_synced_nodes_that_share_a_key_warn_of_that` |
+| [The status says `downloading` just after a full disk or a rollback](operating/downloading-after-a-reopening.md) | `known_issue_a_complete_node_is_not_said_to_download_while_its_store_is_reopened` |
+| [A node that has given up its block fetches saved blocks again after a crash](blocks/saved-blocks-after-giving-up.md) | `known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash` |
+| [A block of a second chain is fetched again and again](blocks/misdated-rival-is-fetched-again.md) | `known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once` |
+| [A kill can cost the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_kill_at_any_call` |
+| [A stop after a very large deletion costs the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_stop_after_a_block_that_destroys_many_pages` |
+| [A reader of a tiny store takes a bad sector for an outage](damage/fuzzer-meets-two-refusals.md#what-is-left) | `known_issue_a_reader_of_a_tiny_store_tells_a_bad_sector_from_an_outage` |
+| [A joiner collects no code, and can pass its size limit](room/unnamed-code-outruns-its-collection.md#what-is-left) | `known_issue_a_joiner_keeps_within_its_size_limit_while_blocks_replace_much_code` |
+
+The outside check excuses one more, [a bug of 0.1.0 and 0.2.0](connections/dead-peer-cannot-return.md), in its upgrades from those releases.
 
 ## Blocks
 
 Applying, confirming and taking back blocks; two headers of one number.
 
+- [A block of a second chain is fetched again and again](blocks/misdated-rival-is-fetched-again.md)
+- [A node that has given up its block fetches saved blocks again after a crash](blocks/saved-blocks-after-giving-up.md)
 - [A validator's node confirms no block while it sends a large code to its witnesses](blocks/large-code-holds-up-a-vote.md)
 - [A block of an abandoned branch was passed on, and an old block was said not to have come](blocks/abandoned-block-passed-on.md)
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
@@ -104,12 +121,14 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md)
 - [Gaps in what a node does when validators go back](blocks/gaps-in-going-back.md)
 - [A round could not be repeated once the key's folder was read-only](blocks/read-only-record-bars-a-round.md)
+- [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md)
 - [A key that missed a handover signs a number below its highest](blocks/key-missed-a-handover.md)
 
 ## Trust
 
 Validators, handovers, network files, restarts of a network, and clocks.
 
+- [After a block is given up, a lagging peer can shorten the node's trust](trust/lagging-peer-shortens-trust.md)
 - [A node went back from a misdated root to its own ancestor](trust/ancestor-unseats-a-misdated-root.md)
 - [A confirmed block that was dated before its parent was erased](trust/block-older-than-its-parent.md)
 - [Beside lagging peers, the blocks before a misdated handover were fetched again](trust/blocks-before-a-handover-fetched-again.md)
@@ -265,6 +284,7 @@ Crashes, bit rot and lost files in the store.
 - [Blocks kept a damaged store ahead of the only peer that could heal it](damage/blocks-outrun-the-healer.md)
 - [A restart after a chain was given up dropped the new chain's saved blocks](damage/give-up-drops-new-blocks.md)
 - [The store's fuzzer took two designed refusals for failures](damage/fuzzer-meets-two-refusals.md)
+- [A kill or a stop can cost the older roots](damage/stop-costs-older-roots.md)
 - [`eth_getCode` could put a sound node into repair](damage/code-read-as-damage.md)
 - [Damage that only a command had met halted the chain](damage/command-meets-damage-first.md)
 - [A trial that was taken back on a full disk left the store damaged](damage/cut-leaves-the-mark-ahead.md)
@@ -327,6 +347,7 @@ Crashes, bit rot and lost files in the store.
 
 The limits on disk and memory, and a full disk.
 
+- [A power cut can leave the probe for room in the folder](room/probe-outlasts-a-power-cut.md)
 - [A damaged store passed its size limit, and named a root that it lacked](room/damaged-store-names-a-lost-root.md)
 - [The densest blocks and a flood together pass `--memory`](room/block-and-flood-pass-memory.md)
 - [The folder passes its limit after a submitted block that is larger than the slack](room/block-larger-than-the-slack.md)
@@ -360,6 +381,7 @@ The limits on disk and memory, and a full disk.
 - [A clean restart after a large deletion cost the held roots before it](room/restart-after-a-deletion.md)
 - [The flat size of a destroyed tree could be off by more than a percent](room/sample-misses-by-a-percent.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](room/saved-blocks-pass-the-bound.md)
+- [The scrub kept deleted files open, and filled the disk](room/scrub-keeps-deleted-files-open.md)
 - [Accounts that let go of a shared code made every node drop its held roots](room/shared-code-drops-roots.md)
 - [Contracts that lost most of their slots kept the folder over its limit](room/shrunken-storage-keeps-its-room.md)
 - [A state of small codes did not fit the advised disk](room/small-codes.md)
@@ -376,6 +398,8 @@ The limits on disk and memory, and a full disk.
 
 Peer slots, dialling, and what a connection may cost.
 
+- [A joiner whose pivot is replaced can keep only bad peers](connections/refused-pivot-costs-honest-peers.md)
+- [Two synced nodes with one key push each other off their peer, with no warning](connections/twins-get-no-warning.md)
 - [An honest peer in a crash loop was banned](connections/banned-for-greetings.md)
 - [A crowd that read one large code took a whole core](connections/crowd-has-an-answer-made-again.md)
 - [A peer that was killed in a large reply could not dial again for 90 s](connections/dead-peer-cannot-return.md)
@@ -565,6 +589,7 @@ Root sources, other clients, and forks of a pinned state.
 
 Commands, backups, RPC and `/status`.
 
+- [The status says `downloading` just after a full disk or a rollback](operating/downloading-after-a-reopening.md)
 - [A join that was slower than the state grew raised no alert](operating/hopeless-join-raises-no-alert.md)
 - [Without git, two builds of the package differed](operating/package-without-git-differs.md)
 - [A limit on file size killed the node](operating/file-size-limit-kills.md)
@@ -635,5 +660,7 @@ Commands, backups, RPC and `/status`.
 
 Checks that were themselves wrong.
 
+- [The simulated operator restarted a halted node before the node could give its block up](tests/operator-restarts-too-soon.md)
+- [The ring of two releases asked a node without a witness to vote](tests/ring-asks-a-node-without-a-witness.md)
 - [The simulator wanted reads while two headers of one number were fresh](tests/check-wants-reads-beside-rivals.md)
 - [The simulator took a later root on the disk for a step back](tests/check-wants-the-mark-at-the-end.md)

@@ -83,6 +83,10 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": pendingNonce})
 		return
 	}
+	if call.Method == "eth_call" && fmt.Sprint(call.Params[0]) == callForChainID {
+		json.NewEncoder(w).Encode(s.chainIDAt(call.ID, call.Params[1].(map[string]any)["blockHash"]))
+		return
+	}
 	wanted := fmt.Sprint(append(call.Params, "")[0])
 	blocks := s.tell(wanted == "latest").all()
 	if s.isAtFirst.Load() {
@@ -115,6 +119,21 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
+}
+
+// The node's own call, whose code returns CHAINID and reads no state.
+const callForChainID = "map[data:0x4660005260206000f3]"
+
+// chainIDAt is the reply to that call at the block with the hash `at`.
+func (s *source) chainIDAt(id, at any) map[string]any {
+	if !slices.ContainsFunc(s.branch.Load().all(), func(b block) bool { return b.id.Hex() == at }) {
+		return map[string]any{"jsonrpc": "2.0", "id": id, "error": map[string]any{"code": -32000, "message": "header for hash not found"}}
+	}
+	chain := uint64(networkID)
+	if s.isOnOtherChain.Load() {
+		chain++
+	}
+	return map[string]any{"jsonrpc": "2.0", "id": id, "result": fmt.Sprintf("0x%064x", chain)}
 }
 
 // asEthereums is a block as a source gives it, with fields that no node can know or work out.

@@ -93,7 +93,7 @@ type knownIssue struct {
 
 // Each of these has a line under "Known issues" in the README, or in docs/known-issues.md.
 var knownIssues = []knownIssue{
-	{"upgrade-chunks", takesCallerBack, []string{"chunks"}, "a released node turns away for 90 s a caller that has died in the middle of a large reply"},
+	{"upgrade-chunks", takesCallerBack, []string{"chunks"}, "a node of 0.1.0 or 0.2.0 turns away for 90 s a caller that has died in the middle of a large reply"},
 }
 
 func knownIssueOf(node, claim, what string) *knownIssue {

@@ -59,6 +59,11 @@ func unpackBy(readValues func(rlp.RawValue) []byte, message []byte, ofAccounts b
 
 var decompressor, _ = zstd.NewReader(nil) // only an option can make it fail
 
+func hasCompressedValues(message []byte) bool {
+	kind, _, _, _ := rlp.Split(fieldsOf(message)[5])
+	return kind == rlp.List
+}
+
 // plainValues reads a string, or lark/3's list of one shorter string that has it compressed.
 func plainValues(field rlp.RawValue) []byte {
 	if kind, _, _, _ := rlp.Split(field); kind != rlp.List {

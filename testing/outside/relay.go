@@ -46,8 +46,9 @@ type delivery struct {
 
 // A connection is what the two directions of a relay share.
 type connection struct {
-	codes sync.Map           // the hashes that each request for code named, by its id
-	pings chan *atomic.Int64 // that the joiner has yet to answer: where to note the time, or nil for the server's own
+	codes  sync.Map           // the hashes that each request for code named, by its id
+	pings  chan *atomic.Int64 // that the joiner has yet to answer: where to note the time, or nil for the server's own
+	wishes sync.Map           // the ends that have been sent a Compress of 1
 }
 
 // In place of `lieEvery`, for a relay that holds back the last byte of each answer.
@@ -190,7 +191,11 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 			to.sendWithPause(id, message, func() { sleep(stallMs - int(now()%stallMs)) })
 			continue
 		case lieEvery == 0:
+			l.checkForm(id, message, from, shared)
 			l.count(id, message, codes)
+		}
+		if id == compress && !bytes.Equal(message, encode(uint(0))) {
+			shared.wishes.Store(to, nil)
 		}
 		if rate := r.bytesPerSecond.Load(); rate > 0 && !isJoiners {
 			sleep(len(message) * 1000 / int(rate))
@@ -200,6 +205,14 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 			shared.pings <- &read
 			to.send(ping, encode())
 		}
+	}
+}
+
+// checkForm holds a sender of compressed values to the wish of its asker. A later 0 may cross answers, so it is not counted.
+func (l *link) checkForm(id byte, message []byte, sender *peer, shared *connection) {
+	if (id == getAccounts+1 || id == getStorage+1) && hasCompressedValues(message) {
+		_, isWanted := shared.wishes.Load(sender)
+		l.joiner.expect("served", isWanted, "compressed values cross its link only after a Compress of 1")
 	}
 }
 

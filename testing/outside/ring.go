@@ -1,18 +1,25 @@
 package main
 
 // A ring of both releases, and the one way in which it may fall apart: a released node turns away a caller that has
-// died in the middle of a large reply. Nothing in this version can prevent that.
+// died in the middle of a large reply. Nothing in this version can prevent that. Release 0.3.0 does not, and has no excuse.
 
 import (
 	"encoding/json"
+	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
 	takesCallerBack = "the released node takes back a caller that has restarted"
 	turnedAwayMs    = 95_000 // the wait of 90 s, and time for the caller to dial again
 )
+
+// olderTurnsCallersAway is true of releases 0.1.0 and 0.2.0, both of which call themselves 0.1.0.
+var olderTurnsCallersAway = sync.OnceValue(func() bool {
+	return strings.HasPrefix(string(must(exec.Command(*older, "--version").Output())), "larkspur 0.1.0 ")
+})
 
 // In a ring each node dials the next.
 type ring struct {
@@ -54,7 +61,7 @@ func (r ring) bridge(c *chain) {
 	for i, caller := range r.nodes {
 		next := r.nodes[(i+1)%len(r.nodes)]
 		crashedMs, hasCrashed := r.crashedMs[caller]
-		if next.isOlder.Load() && hasCrashed && now() < crashedMs+turnedAwayMs && caller.lacksPeer(next) {
+		if next.isOlder.Load() && olderTurnsCallersAway() && hasCrashed && now() < crashedMs+turnedAwayMs && caller.lacksPeer(next) {
 			gaps = append(gaps, gap{caller, next})
 		}
 	}

@@ -55,10 +55,15 @@ pub enum SourceError {
     )]
     OtherGenesis,
     #[error(
-        "does not have block {0}, and no later block shows which chain its head is of. If each --root-source \
-         URL is one machine that the operator trusts, --trust-root-source has the node take its word"
+        "does not have block {0}, and neither a later block nor eth_call shows which chain its head is of. If each \
+         --root-source URL is one machine that the operator trusts, --trust-root-source has the node take its word"
     )]
     UnknownChain(u64),
+    #[error(
+        "refuses eth_call at its head, and no block shows which chain that is of. Name the chain's genesis in \
+         the network file: `larkspur network from-source` writes it"
+    )]
+    NoCallAtHead,
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

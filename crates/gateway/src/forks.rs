@@ -77,10 +77,10 @@ impl ForkList {
         true
     }
 
-    /// What to keep on the disk for a chain with this id. There is nothing to keep until a fork has been described.
+    /// What to keep on the disk for a chain with this id. A pinned backup has no network file, so the listed forks count too.
     pub fn to_record(&self, chain_id: u64) -> Option<Vec<u8>> {
         let record = serde_json::to_vec(&(chain_id, self)).expect("every field has a JSON form");
-        (!self.described.is_empty()).then_some(record)
+        if self.listed.is_empty() && self.described.is_empty() { None } else { Some(record) }
     }
 
     /// The list that has left `record`, unless that is of another chain.

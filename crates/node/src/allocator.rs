@@ -52,6 +52,29 @@ impl Drop for NoSpareMemory {
     }
 }
 
+/// The part of `--memory` that the allocator may keep free, unless a store that is larger than the page cache has taken it.
+pub(crate) struct SpareRoom {
+    bytes: usize,
+    taken: Option<NoSpareMemory>,
+}
+
+impl SpareRoom {
+    pub(crate) fn new(bytes: usize) -> Self {
+        Self { bytes, taken: None }
+    }
+
+    /// Notes that the store now takes so many `bytes` of it.
+    pub(crate) fn set_taken(&mut self, bytes: usize) {
+        if bytes < self.bytes {
+            self.taken = None;
+        } else if self.taken.is_none() {
+            // Once there is no delay, nothing looks at the memory that was waiting for it.
+            mimalloc::collect(true);
+            self.taken = Some(NoSpareMemory::begin());
+        }
+    }
+}
+
 /// Gives back all free memory, and runs `work` while the allocator keeps none.
 pub(crate) fn without_spare_memory(work: impl FnOnce()) {
     let _no_spare = NoSpareMemory::begin();
@@ -65,5 +88,21 @@ pub(crate) fn without_spare_memory(work: impl FnOnce()) {
 pub(crate) fn release_spare_memory() {
     for _ in 0..COLLECTIONS {
         mimalloc::collect(false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_allocator_keeps_no_free_memory_while_the_store_has_its_room() {
+        let mut room = SpareRoom::new(100);
+        room.set_taken(100);
+        // A node that becomes synced meanwhile must not undo that.
+        keep_memory_between_roots();
+        assert_eq!(mimalloc::option_get(mi_option_purge_delay), 0);
+        room.set_taken(99);
+        assert!(room.taken.is_none());
     }
 }

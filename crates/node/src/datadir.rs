@@ -18,10 +18,10 @@ use tracing::warn;
 
 use crate::durable::draft_of;
 use crate::supervisor::MARKERS;
-use crate::two_copies;
+use crate::{machine, two_copies};
 
 /// What comes before the address in the name of the file by which a running node is found.
-pub const ADDRESS_PREFIX: &str = "http@";
+pub(crate) const ADDRESS_PREFIX: &str = "http@";
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -35,6 +35,12 @@ pub enum DataDirError {
     /// Another process has the folder.
     #[error("{0} is locked: another node or command is using it")]
     Locked(PathBuf),
+    /// The folder is on a share, and a lock on it would keep out no other machine.
+    #[error(
+        "{0} is on a share that is mounted with `{1}`, so a node on another machine could damage the \
+         store; mount the share without that option, or use a local disk"
+    )]
+    LocalLocks(PathBuf, &'static str),
     /// Something has a name that a node needs.
     #[error("{0} was not made by Larkspur, which needs that name; move it, or use another folder")]
     InTheWay(PathBuf),
@@ -114,7 +120,12 @@ impl DataDir {
         self.0.join("validators.rlp")
     }
 
-    /// Where the forks are kept that root sources have described.
+    /// The file by which `larkspur backup` tells whether the node has saved its forks.
+    pub(crate) fn forks_lock(&self) -> PathBuf {
+        self.0.join("forks.larkspur-lock")
+    }
+
+    /// Where the forks are kept that the network file lists or root sources have described.
     pub fn forks(&self) -> PathBuf {
         self.0.join(larkspur_gateway::FORKS_FILE)
     }
@@ -127,6 +138,14 @@ impl DataDir {
         }
         self.make()?;
         self.take_lock(false)
+    }
+
+    /// The [lock](Self::lock) for a node. A share that keeps locks to one machine is refused, though it may hold a backup.
+    pub fn lock_for_node(&self) -> Result<Lock, DataDirError> {
+        match machine::local_locks_option(&self.state()) {
+            Some(option) => Err(DataDirError::LocalLocks(self.state(), option)),
+            None => self.lock(),
+        }
     }
 
     /// Whether a node holds the file that names its address. That shows a node on another machine even if it is of an

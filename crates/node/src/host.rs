@@ -12,12 +12,13 @@ use larkspur_store::Lock;
 use crate::driver::{Node, StartError};
 use crate::http::{AllowList, Probes, Server};
 use crate::proposals::{Proposal, ProposalError, State};
-use crate::{Backend, DataDir, Monitor, Reason, Settings, SubmitError};
+use crate::{AddressFile, Backend, DataDir, Monitor, Reason, Settings, SubmitError};
 
 /// A running node that has its data folder to itself. It stops when it is dropped.
 pub struct HostedNode {
     node: Arc<Node>,
     servers: Vec<Server>,
+    address_file: Option<AddressFile>,
     datadir: DataDir,
     settings: Settings,
     _lock: Lock,
@@ -30,18 +31,22 @@ impl HostedNode {
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
-        let _lock = datadir.lock()?;
+        let _lock = datadir.lock_for_node()?;
         let node = Arc::new(Node::start(network, datadir.clone(), settings.clone())?);
-        Ok(Self { node, servers: Vec::new(), datadir, settings, _lock })
+        Ok(Self { node, servers: Vec::new(), address_file: None, datadir, settings, _lock })
     }
 
     /// Serves JSON-RPC, the status page and metrics, as `larkspur run` does. Returns where it listens.
+    /// Commands that name the data folder find the node at the first address that it serves.
     pub fn serve_http(&mut self, addr: SocketAddr, access: AllowList) -> io::Result<SocketAddr> {
         let monitor = Monitor::start(self.node.clone(), &self.datadir, &self.settings)?;
         let site = self.node.site(monitor, &self.settings);
         let server =
             Server::start(TcpListener::bind(addr)?, access, site, &Probes::new("unknown"))?;
         let addr = server.addr();
+        if self.address_file.is_none() {
+            self.address_file = Some(AddressFile::write(self.datadir.path(), addr)?);
+        }
         self.servers.push(server);
         Ok(addr)
     }

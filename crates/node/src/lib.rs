@@ -3,6 +3,7 @@
 //! To run one inside your own program, start at [`HostedNode`].
 
 mod address;
+mod address_file;
 mod advertised;
 mod allocator;
 mod backend;
@@ -33,15 +34,17 @@ pub mod units;
 mod vote_lock;
 
 pub use address::parse_address;
+pub use address_file::AddressFile;
 pub use advertised::Advertised;
 pub use backend::{Backend, GO_ON, MAX_SUBMITTED_HEADERS, Passed, SubmitError, TagError};
-pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, parse_key, sync_name};
+pub use datadir::{DataDir, DataDirError, parse_key, sync_name};
 pub use disk_probe::Probing;
 pub use equivocation::Equivocation;
 pub use head_log::HeadLog;
 pub use host::HostedNode;
 pub use larkspur_sync::Voting;
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
+pub use machine::until_next_second;
 pub use monitor::{Limit, Monitor, Report, State};
 pub use operator::{OperatorsWord, WordRefused, admin_token};
 pub use reason::Reason;

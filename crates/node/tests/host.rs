@@ -326,3 +326,18 @@ fn a_proposal_of_a_node_that_has_stopped_says_so_and_can_be_made_again_on_the_ne
     }
     commit(&node, &head(&node).propose_block(stale.block().clone()).unwrap());
 }
+
+#[test]
+fn a_command_that_names_the_data_folder_finds_a_hosted_node_while_that_serves_http() {
+    let dir = tempfile::tempdir().unwrap();
+    let status = || {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.args(["status", "--json", "--datadir"]).arg(dir.path()).output().unwrap()
+    };
+    let mut node = start(&dir, Settings::default());
+    node.serve_http("127.0.0.1:0".parse().unwrap(), Default::default()).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&status().stdout).unwrap();
+    assert_eq!(report["state"], "syncing");
+    drop(node);
+    assert!(String::from_utf8(status().stderr).unwrap().contains("no node is running"));
+}

@@ -10,7 +10,7 @@
 //!
 //! Each level is kept in order, so a turn takes logarithmic time, plus a step for each peer passed over.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use larkspur_wire::{Host, PeerId, Subnet};
 
@@ -32,7 +32,7 @@ pub struct FairQueue<T> {
     hosts: BTreeMap<PeerId, Host>,
     /// Only peers with something waiting have a lane.
     lanes: BTreeMap<PeerId, Lane<T>>,
-    accounts: BTreeMap<Party, Account>,
+    accounts: HashMap<Party, Account>,
     departed: VecDeque<Turn>,
     subnets: Level,
 }
@@ -45,7 +45,7 @@ struct Lane<T> {
 }
 
 /// Who is charged for a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Party {
     Subnet(Subnet),
     Host(Host),
@@ -109,7 +109,7 @@ impl<T> FairQueue<T> {
             is_bounded: false,
             hosts: BTreeMap::new(),
             lanes: BTreeMap::new(),
-            accounts: BTreeMap::new(),
+            accounts: HashMap::new(),
             departed: VecDeque::new(),
             subnets: Level::default(),
         }

@@ -64,7 +64,7 @@ pub use files::{
     Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
     is_store_folder, read_either_way,
 };
-pub use files::{Parity, mapped_buffer_bytes, mended_sectors};
+pub use files::{Detached, DetachedFile, Parity, mapped_buffer_bytes, mended_sectors};
 pub use gaps::Gaps;
 pub use header_log::HEADER_FILE_NUMBERS;
 pub use import::Import;
@@ -76,4 +76,4 @@ pub use proof_log::{EarlierPivot, Proofs};
 pub use read::{Cursor, OldBlocks, PartsRead, Reach, Reader, Scans, Sizes, Sources, View};
 pub use recovery::{Audit, Repair};
 pub use scrub::ParityCheck;
-pub use store::{Applied, Prepared, Sender, Store, Submitted, Written};
+pub use store::{Applied, Prepared, RootCheck, Sender, Store, Submitted, Written};

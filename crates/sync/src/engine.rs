@@ -229,7 +229,11 @@ impl Engine {
                 || senders().any(|(id, _)| !self.requests.awaits_state_from(id)),
             is_outrun: self.is_outrun(),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
-            ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
+            ..self.recorder.report(
+                syncer.map(|it| (it.snap(), it.goes_by_blocks())),
+                &self.peers,
+                now,
+            )
         }
     }
 

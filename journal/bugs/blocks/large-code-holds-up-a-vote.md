@@ -11,4 +11,4 @@ Only codes in several frames would cure it. That changes the protocol, and was n
 
 **What was changed.** The refusal advised only `--go-on-from`, which is the wrong step here. It now says first that a connected peer's answer may be held up.
 
-**Test.** `a_block_whose_only_witness_takes_six_seconds_to_answer_is_confirmed_when_it_is_sent_again`.
+**Test.** `known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness`, and `a_block_whose_only_witness_takes_six_seconds_to_answer_is_confirmed_when_it_is_sent_again`.

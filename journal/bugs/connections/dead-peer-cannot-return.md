@@ -15,7 +15,7 @@ A caller that hangs up is [charged for its unfinished message](unfinished-messag
 A reply that is broken off is taken for a crash, and costs nothing. To let all off would let a caller waste the downlink at the pace of handshakes. So a subnet is forgiven four, and earns one more in 90 s.
 Those that are charged count too, so in the long run a host can break off no more than before.
 
-Released nodes still make the peer wait, and nothing that a killed node sends can prevent that. So `upgrade-chunks`, in which every second node is a released one, [has that as a known issue](../../outside-check.md#the-ring-is-always-played).
+Nodes of 0.1.0 and 0.2.0 still make the peer wait, and nothing that a killed node sends can prevent that. So `upgrade-chunks`, in which every second node is a released one, [has that as a known issue](../../outside-check.md#the-ring-is-always-played).
 A flood can also still use up [the greetings that are forgiven](banned-for-greetings.md).
 
 ## Cost

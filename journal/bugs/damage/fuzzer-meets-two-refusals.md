@@ -12,3 +12,8 @@ Both failures seemed to come from the threads of readers, since they did not rep
 The first guess was a race for the folder's one list of failed reads. That was not the cause, but the race was there. A backup's thread used the list beside the writer, and
 a read-only opening of a store that is going back to its base used it twice over. Whichever attempt ended first took the list, so the other could take a moment of errors for a bad sector.
 Each attempt now has its own list.
+
+## What is left
+
+The second refusal names the wrong cause. `known_issue_a_reader_of_a_tiny_store_tells_a_bad_sector_from_an_outage` shows it, and that a writer opens the same store whole.
+The first is meant. `a_repair_refuses_to_guess_only_if_the_last_file_the_mark_and_the_block_log_are_all_away` holds it to its one case.

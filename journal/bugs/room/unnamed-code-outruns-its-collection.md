@@ -19,3 +19,4 @@ In that case the collection too reads up to 32 times what the write took.
 
 No code is collected during the first download, since an account that has yet to come may name it. So a joiner passes the limit if the blocks that it applies meanwhile
 replace code of over half the state's size. The same network with other draws did that in one run of forty, by 0.05%.
+`known_issue_a_joiner_keeps_within_its_size_limit_while_blocks_replace_much_code` shows it, and that the code goes once the download has ended.

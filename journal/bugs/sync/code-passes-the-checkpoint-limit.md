@@ -11,4 +11,4 @@ All four seeds pass once the limit is raised by the size of their largest code.
 Writing it unverified would only change the count, and a crash during that write would cost as much. To refuse such a code would stop the join.
 To refuse a setting under 8 MiB would stop nodes that 0.2.0 starts, also on chains whose codes have 24 KiB. The default of 128 MiB is sixteen times the largest code.
 
-**Test.** `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it`, in `testing/simulator/src/tests/`, runs the four as drawn, and bounds the excess by one code.
+**Test.** `known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it`, in `testing/simulator/src/tests/`, runs the four as drawn and one network that is staged for it, and bounds the excess by one code. All but seed 23, which no longer meets the issue, must show it.

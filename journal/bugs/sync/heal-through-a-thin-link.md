@@ -8,7 +8,7 @@ In seed 1000000001074 two nodes heal by snap/1's trie nodes. One peer is of use:
 Roots are 504 ms apart, and fresh for eight intervals. The simulator asks that both be synced at three roots in a row, and they are not. No wrong answer is given.
 
 Seeds 1000030013144 and 1000070052134 were like it, and pass now. Seed 1000100035949 fails: its one useful peer is two roots late and sends 31 kB a second, and 149 passes took nearly all of the ten minutes.
-So do 730003349 and 1000110031245. Seed 1000105203428 passes now, and 1000105040603 had [another cause](awaited-peer-never-asked.md), which is fixed.
+So do 730003349 and 1000110031245. Seed 1000840000849 looks the same, with an honest peer that sends 32 kB a second and is 1 s late. Seed 1000105203428 passes now, and 1000105040603 had [another cause](awaited-peer-never-asked.md), which is fixed.
 
 ## Cause
 

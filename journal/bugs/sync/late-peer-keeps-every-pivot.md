@@ -1,6 +1,6 @@
 # One peer that served each pivot late kept a node from ever being synced
 
-Fixed. The late peer's share of the pivots [has grown since](turns-starve-a-slow-peer.md).
+Fixed. The late peer's share of the pivots [has grown since](turns-starve-a-slow-peer.md), and the first turn [now comes after two](../../tests-and-records-of-0.4.0.md#the-late-peer).
 
 ## How it showed
 
@@ -25,8 +25,9 @@ If the late peer is the honest one, and its heals are stale four times in a row,
 
 ## What is left
 
-A late peer can still cost a node four slow heals whenever it has lost a pass: the node of the test is synced after 235 s, where it needs 53 s alone. `known_issue_that_peer_does_not_double_the_time_of_a_join` bounds that.
-Since [small requests to late servers are gathered](../../crowds-that-heal.md#overloaded-servers), the node needs 29 s alone, and still 219 s beside that peer. So the test now allows 235 s, where it allowed six times the time alone.
+A late peer can still cost a node two slow heals whenever it has lost a pass: the node of the test is synced after 106 s, where it needs 29 s alone. The rest of this part is from when it cost four,
+and the node took 235 s against 53. `known_issue_that_peer_does_not_double_the_time_of_a_join` bounds that.
+Since [small requests to late servers are gathered](../../crowds-that-heal.md#overloaded-servers), the node needs 29 s alone, and still 219 s beside that peer. So for a time the test allowed 235 s, where it had allowed six times the time alone. It now has both bounds.
 
 Until its heals end, the node cannot tell that peer from [a slow honest one beside a majority that keeps one root](turns-starve-a-slow-peer.md), which needs several heals in a row.
 A shorter first turn only moves the cost to that case. To end the turn when a heal is no quicker than the last would not help either, since the peer decides how long each takes.

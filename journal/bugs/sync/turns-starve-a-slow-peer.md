@@ -1,6 +1,6 @@
 # The vote's turns could keep a slow honest peer from ever getting its heals in a row
 
-Fixed.
+Fixed. The counts [are now 2, 8, 14](../../tests-and-records-of-0.4.0.md#the-late-peer).
 
 ## How it showed
 

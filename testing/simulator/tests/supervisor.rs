@@ -333,6 +333,59 @@ fn files_that_become_its_own_while_a_node_waits_for_room_are_compacted() {
 }
 
 #[test]
+fn after_a_full_disk_a_follower_goes_on_with_little_room_and_a_joiner_with_that_of_a_checkpoint() {
+    for is_follower in [true, false] {
+        let disk = SimFs::default();
+        let mut store = disk.open_store(small_files()).unwrap();
+        if is_follower {
+            let empty = Header { root: EMPTY_ROOT, ..Header::default() };
+            store.declare(TrustedHeader::vouched(empty, B256::ZERO)).unwrap();
+        }
+        store.close().unwrap();
+        let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
+        let folder = Folder { fs, path, options: small_files(), room_bytes: 10 * ROOM_BYTES };
+        let mut supervisor = Supervisor::start(folder, Arc::new(Access::new(drop))).unwrap();
+        disk.set_full(true);
+        assert!(!opens_soon(&mut supervisor));
+        disk.set_full(false);
+        disk.set_capacity(Some(disk.used_bytes() + 9 * ROOM_BYTES));
+        assert_eq!(opens_soon(&mut supervisor), is_follower);
+        if !is_follower {
+            disk.set_capacity(Some(disk.used_bytes() + 10 * ROOM_BYTES));
+            assert!(supervisor.open(|| true).is_some());
+        }
+    }
+}
+
+#[test]
+#[should_panic = "the probe outlasts a restart"]
+fn known_issue_a_power_cut_while_a_node_probes_for_room_leaves_no_probe_in_its_folder() {
+    let probe = Path::new(SimFs::STORE).join("PROBE");
+    let probe_bytes =
+        |disk: &SimFs| if disk.all_files().contains(&probe) { disk.size(&probe) } else { 0 };
+    let disk = SimFs::default();
+    disk.open_store(small_files()).unwrap().close().unwrap();
+    let mut supervisor = wait_for_room(&disk);
+    let (is_open, moments) = disk.record(|| opens_soon(&mut supervisor));
+    assert!(is_open);
+
+    let mut most_left = 0;
+    for (moment, seed) in moments.iter().flat_map(|it| (0..64).map(move |seed| (it, seed))) {
+        let disk = moment.copy();
+        disk.cut_power(Survives::Some, &mut StdRng::seed_from_u64(seed));
+        if probe_bytes(&disk) == 0 {
+            continue;
+        }
+        start_with_options(&disk, Access::new(drop), small_files()).0.close();
+        most_left = most_left.max(probe_bytes(&disk));
+        assert!(opens_soon(&mut wait_for_room(&disk)));
+        assert_eq!(probe_bytes(&disk), 0, "it is worse: the next full disk does not remove it");
+    }
+    assert!(most_left as u64 <= ROOM_BYTES, "it is worse: {most_left} bytes are left");
+    assert_eq!(most_left, 0, "the probe outlasts a restart");
+}
+
+#[test]
 fn damage_does_not_keep_a_full_disk_from_being_compacted() {
     let disk = full_disk_with_backup();
     delete_backup(&disk);

@@ -1,5 +1,6 @@
 //! The first state in a store, which all the peers of a scenario share.
 
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -64,12 +65,28 @@ pub fn clone_store_by(
         if from.is_dir() {
             clone_store_by(from, &to, copy)?;
         } else if from.ends_with("index") || (is_log(&from) && Some(from) != last_log) {
-            fs::hard_link(from, to)?;
+            share(from, &to)?;
         } else {
             copy(from, &to)?;
         }
     }
     Ok(())
+}
+
+/// Gives the file `from` the name `to` as well. On another file system that is a symbolic link. A store writes into no
+/// file that has two hard links, so the file then gets its second in a folder beside its own.
+fn share(from: &Path, to: &Path) -> io::Result<()> {
+    match fs::hard_link(from, to) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {}
+        linked => return linked,
+    }
+    let from = from.canonicalize()?;
+    let beside = from.with_file_name("").with_extension("shared");
+    fs::create_dir_all(&beside)?;
+    match fs::hard_link(&from, beside.join(from.file_name().unwrap_or_default())) {
+        Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
+        _ => symlink(from, to),
+    }
 }
 
 /// A mean of this many leaves is within a percent.
@@ -138,7 +155,29 @@ impl Genesis {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
+
+    #[test]
+    fn a_clone_on_another_file_system_shares_its_old_files_and_has_its_own_newest() {
+        let (here, there) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let store = here.path().join("state");
+        fs::create_dir(&store).unwrap();
+        for name in ["1.log", "2.log"] {
+            fs::write(store.join(name), name).unwrap();
+        }
+        let file = |path: PathBuf| fs::metadata(path).unwrap();
+        for clone in ["a", "b"].map(|name| there.path().join(name)) {
+            clone_store(&store, &clone).unwrap();
+            assert_eq!(file(clone.join("1.log")).ino(), file(store.join("1.log")).ino());
+            assert!(file(clone.join("1.log")).nlink() > 1);
+            assert_eq!(file(clone.join("2.log")).nlink(), 1);
+            assert_eq!(fs::read(clone.join("2.log")).unwrap(), b"2.log");
+        }
+        assert_eq!(store.read_dir().unwrap().count(), 2);
+    }
 
     #[test]
     fn the_estimate_of_the_flat_bytes_is_within_two_percent() {

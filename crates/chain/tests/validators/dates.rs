@@ -211,3 +211,20 @@ fn a_stale_header_is_no_conflict() {
         assert_eq!(known.fresh_conflict(100, DRIFT), None);
     }
 }
+
+#[test]
+#[should_panic = "a lower header has shortened the trust"]
+fn known_issue_a_lagging_peer_does_not_shorten_the_trust_of_a_node_that_has_given_up_its_block() {
+    let at = |number| header(Header::default(), number, 1, None);
+    let mut history = history(network(), &[at(60)]);
+    history.forget_two_chains();
+    take(&mut history, &at(40), 60);
+    assert!(history.distrust(59 + PERIOD_MS).is_none(), "it is worse: a stale header counts");
+
+    take(&mut history, &at(55), 60);
+    assert!(history.distrust(54 + PERIOD_MS).is_none(), "it is worse: trust ends before that");
+    let is_shortened = history.distrust(59 + PERIOD_MS).is_some();
+    take(&mut history, &at(60), 60);
+    assert!(history.distrust(59 + PERIOD_MS).is_none(), "it is worse: trust is not renewed");
+    assert!(!is_shortened, "a lower header has shortened the trust");
+}

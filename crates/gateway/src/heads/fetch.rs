@@ -1,6 +1,6 @@
 //! Asking for headers, and checking the answers against their hashes.
 
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64, U256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -10,6 +10,10 @@ use crate::{SourceError, hashed_header, vouched_header};
 
 pub(super) const BY_NUMBER: &str = "eth_getBlockByNumber";
 pub(super) const BY_HASH: &str = "eth_getBlockByHash";
+const CALL: &str = "eth_call";
+
+/// Code that returns the result of `CHAINID`, and reads no state.
+const RETURN_CHAIN_ID: &str = "0x4660005260206000f3";
 
 /// A real reorganisation ends in a block that was made after those it replaces.
 pub(super) fn is_newer(header: &TrustedHeader, than: &TrustedHeader) -> bool {
@@ -105,4 +109,18 @@ pub(super) fn chain_id_in(answer: Answer, block: BlockRef) -> Result<Option<u64>
     let ids = transactions.filter_map(|it| U64::deserialize(&it["chainId"]).ok());
     // Some clients write 0 for a transaction that is signed for any chain.
     Ok(ids.map(|it| it.to()).find(|id| *id > 0))
+}
+
+/// A call that only a backend with the block of this `hash` can run, and whose result is that backend's chain id.
+pub(super) fn call_for_chain_id(hash: B256) -> Call {
+    (CALL, json!([{ "data": RETURN_CHAIN_ID }, { "blockHash": hash }]))
+}
+
+/// The chain id in the `answer` to that call, unless the source runs no such calls.
+pub(super) fn called_chain_id(answer: Answer) -> Result<Option<u64>, SourceError> {
+    let result = match answer {
+        Err(SourceError::NoMethod(..)) => return Ok(None),
+        answer => answer?,
+    };
+    Ok(B256::deserialize(result).ok().map(|word| U256::from_be_bytes(word.0).saturating_to()))
 }

@@ -47,6 +47,8 @@ pub(super) struct Source {
     pub throttle: Throttle,
     pub needs_check: bool,
     is_genesis_checked: bool,
+    /// Whether it has ever given the block 0 that the network file names, so that a walk should get there.
+    has_genesis: bool,
     /// Why its last round was of no use.
     pub failure: Option<SourceError>,
     pub stance: Stance,
@@ -82,6 +84,7 @@ impl Source {
             throttle: Throttle::OPEN,
             needs_check: false,
             is_genesis_checked: false,
+            has_genesis: false,
             failure: None,
             stance,
             checked_stance: stance,
@@ -242,6 +245,8 @@ impl Source {
         config: &FollowerConfig,
         now: Duration,
     ) -> Result<(), SourceError> {
+        self.has_genesis |=
+            matches!(answers.get(1), Some(Ok(it)) if it["hash"] == json!(config.genesis));
         let checked = ensure_is_our_chain(answers, config);
         self.is_genesis_checked = checked.is_ok();
         self.needs_check = false;
@@ -273,7 +278,13 @@ impl Source {
     ) -> Result<(), SourceError> {
         self.throttle.note_round((now - self.asked_at).div_duration_f64(config.patience()));
         if let Some(walk) = &mut self.walk {
-            walk.on_blocks(answers)?;
+            let outcome = walk.on_blocks(answers);
+            if !self.has_genesis
+                && matches!(outcome, Err(SourceError::Lacks(_) | SourceError::Refused(..)))
+            {
+                walk.call_at_head();
+            }
+            outcome?;
             if !walk.is_collecting {
                 self.throttle.note_deep_round();
             }

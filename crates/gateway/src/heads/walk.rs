@@ -4,8 +4,9 @@
 //! If there is a floor, the walk goes on until it meets the floor's height or a known descendant, however far that is.
 //!
 //! Without a floor the head may be of another chain, since another backend may have given the chain id. So the walk then
-//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0. Only an operator's
-//! word that each source is one machine spares that.
+//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0. Where block 0 can
+//! show nothing, because the file names none or the source lacks it, a call at the head's hash gives the chain id instead.
+//! Only an operator's word that each source is one machine spares all that.
 
 use std::time::Duration;
 
@@ -14,7 +15,10 @@ use larkspur_chain::TrustedHeader;
 use serde_json::json;
 
 use super::canonical::MAX_HASHES;
-use super::fetch::{BY_HASH, Head, calls_down_from, chain_id_in, has_transactions, headers_in};
+use super::fetch::{
+    BY_HASH, Head, call_for_chain_id, called_chain_id, calls_down_from, chain_id_in,
+    has_transactions, headers_in,
+};
 use super::{Answer, BlockRef, Call, Canonical};
 use crate::SourceError;
 
@@ -106,6 +110,16 @@ enum Origin {
     Chain(u64),
 }
 
+/// Where a walk stands with its [call at the head](call_for_chain_id).
+#[derive(Clone, Copy, PartialEq)]
+enum HeadCall {
+    NotMade,
+    Due,
+    /// It may have reached a backend that lacks the head.
+    Failed,
+    NotOffered,
+}
+
 pub(super) struct Walk {
     pub head: Head,
     /// Whether it is the child of our head, so that reads need not wait.
@@ -123,6 +137,7 @@ pub(super) struct Walk {
     fetched: Vec<TrustedHeader>,
     is_above_floor: bool,
     origin: Origin,
+    head_call: HeadCall,
     /// An ancestor that an earlier walk has reached.
     shortcut: Option<BlockRef>,
     revision: u64,
@@ -143,6 +158,7 @@ impl Walk {
             fetched: vec![head.header.clone()],
             is_above_floor: false,
             origin,
+            head_call: HeadCall::NotMade,
             shortcut: None,
             revision: own.canonical.revision,
             head,
@@ -165,12 +181,24 @@ impl Walk {
         if let Some(witness) = self.wanted_witness() {
             return vec![(BY_HASH, json!([witness.hash, true]))];
         }
+        if self.head_call == HeadCall::Due {
+            return vec![call_for_chain_id(self.head.header.hash())];
+        }
         let ours = ours.unwrap_or(0);
         let likely = match self.lowest.number.checked_sub(ours) {
             Some(skipped) if skipped > 0 => skipped,
             _ => ours.min(self.head.header.number) - self.lowest.number,
         };
         calls_down_from(self.lowest, likely.min(width as u64))
+    }
+
+    /// Makes the call at the head next, if that may show the chain. Returns whether it will.
+    pub(super) fn call_at_head(&mut self) -> bool {
+        let is_of_use = self.may_prove_foreign() && self.head_call != HeadCall::NotOffered;
+        if is_of_use {
+            self.head_call = HeadCall::Due;
+        }
+        is_of_use
     }
 
     fn wanted_witness(&self) -> Option<BlockRef> {
@@ -187,8 +215,31 @@ impl Walk {
             self.origin = chain_id_in(answer, witness)?.map_or(Origin::Unknown, Origin::Chain);
             return Ok(());
         }
+        if self.head_call == HeadCall::Due
+            && let Some(answer) = answers.pop()
+        {
+            return self.on_head_call(answer);
+        }
         let chain_id = self.head.header.network;
         self.fetched = headers_in(answers, self.lowest, self.head.is_hashed, chain_id)?;
+        Ok(())
+    }
+
+    fn on_head_call(&mut self, answer: Answer) -> Result<(), SourceError> {
+        self.head_call = HeadCall::Failed;
+        match called_chain_id(answer) {
+            Ok(Some(id)) => {
+                self.head_call = HeadCall::NotMade;
+                self.origin = Origin::Chain(id);
+            }
+            Ok(None) => self.head_call = HeadCall::NotOffered,
+            // An older block may still show the chain.
+            Err(SourceError::Refused(..)) if self.lowest.number > 0 => {}
+            Err(SourceError::Refused(..)) => {
+                return Err(SourceError::NoCallAtHead);
+            }
+            Err(failure) => return Err(failure),
+        }
         Ok(())
     }
 
@@ -238,6 +289,13 @@ impl Walk {
                 if self.is_above_floor || own.may_leave_gap(self) {
                     return Progress::Linked;
                 }
+                // Without a genesis to compare, the rest of the walk could show no more than the call does.
+                if own.genesis.is_none()
+                    && self.head_call == HeadCall::NotMade
+                    && self.call_at_head()
+                {
+                    return Progress::Needs(self.lowest);
+                }
                 if let Some(shortcut) = self.shortcut.take().filter(|it| *it < self.lowest) {
                     self.lowest = shortcut;
                     continue;
@@ -254,11 +312,13 @@ impl Walk {
                 self.origin = Origin::Witness(self.lowest);
             }
             let Some(parent) = BlockRef::parent_of(header) else {
+                let is_other_genesis = own.genesis.is_some_and(|it| it != header.hash());
                 self.is_collecting = false;
-                if self.wanted_witness().is_some() {
+                if self.wanted_witness().is_some() || (own.genesis.is_none() && self.call_at_head())
+                {
                     return Progress::Needs(self.lowest);
                 }
-                return match own.genesis.is_some_and(|it| it != header.hash()) {
+                return match is_other_genesis {
                     true => Progress::Refused(SourceError::OtherGenesis),
                     false => Progress::Linked,
                 };

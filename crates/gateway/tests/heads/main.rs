@@ -153,8 +153,7 @@ impl Run {
         self.caught_up_at = second;
     }
 
-    /// A source is trusted for its head. So only a floor can tell a rebel's head, and only a floor or the genesis can
-    /// tell a foreign one whose chain id another backend gave. Those backends come no sooner.
+    /// A source is trusted for its head. So only a floor can tell a rebel's head, and that backend comes no sooner.
     fn change_backends(&mut self, second: u32) {
         let floor = self.record.finalized.filter(|floor| floor.number > 0);
         if let Some(floor) = floor
@@ -174,7 +173,7 @@ impl Run {
                 vec![Backend::Good, late, Backend::Lying, Backend::Limited, Backend::Down];
             if floor.is_some() {
                 kinds.extend([Backend::Rebel, Backend::Foreign]);
-            } else if self.genesis.is_some() {
+            } else {
                 kinds.extend([Backend::Foreign; 2]);
             }
             let count = self.rng.random_range(0..=3);
@@ -352,4 +351,46 @@ fn a_head_is_not_noted_for_the_disk_before_its_chain_id_is_checked() {
         follower.on_answers(0, vec![Ok(answer)], Duration::ZERO, Duration::ZERO);
         assert_eq!(follower.notes(Duration::ZERO), FollowerNotes::default());
     }
+}
+
+#[test]
+fn a_follower_that_gains_on_the_chain_after_a_pause_asks_for_one_block_in_each_poll_interval() {
+    const POLL_INTERVAL: Duration = Duration::from_millis(100);
+    let (mut world, mut rng) = (World::new(), ChaCha8Rng::seed_from_u64(0));
+    let config = FollowerConfig {
+        chain_id: CHAIN_ID,
+        genesis: Some(world.now().head.hash),
+        trusts_source: false,
+        root_interval: POLL_INTERVAL * 10,
+        window: 32,
+        sources: 1,
+    };
+    let mut follower = Follower::new(config, FollowerNotes::default(), Vec::new(), None);
+    // The chain grows while each head is being linked. The second poll meets the pause.
+    let mut heads = [2, 2, 30, 42, 47].into_iter().enumerate();
+    let (mut now, mut head, mut times) = (Duration::ZERO, 0, Vec::new());
+    while head < 47 {
+        now += STEP;
+        assert!(now < Duration::from_secs(CATCH_UP_SECONDS.into()), "it is at block {head}");
+        let Due::Calls(calls) = follower.due(0, now) else { continue };
+        let mut backend = Backend::Good;
+        if calls[0].1[0] == "latest" {
+            let (poll, number) = heads.next().expect("each poll brings its head");
+            world.grow_to(number);
+            if poll == 1 {
+                backend = Backend::Limited;
+            }
+        }
+        let pause = Duration::from_secs(if backend == Backend::Limited { 3 } else { 0 });
+        if head > 0 {
+            times.extend(calls.iter().filter(|it| it.0 != "eth_chainId").map(|_| now));
+        }
+        let answers = balancer(&world, &[backend], &mut rng).call_all(calls);
+        if let Some(branch) = follower.on_answers(0, answers, pause, now) {
+            head = branch[branch.len() - 1].number;
+            follower.on_held(branch);
+        }
+    }
+    assert!(times.len() > 32, "only {} calls", times.len());
+    assert!(times.is_sorted_by(|it, next| *next - *it >= POLL_INTERVAL), "{times:?}");
 }

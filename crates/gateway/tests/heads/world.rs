@@ -80,6 +80,14 @@ impl World {
         self.ancestor(block, from.number) == from
     }
 
+    /// Makes the blocks up to this `number`, with no reorganisation.
+    pub(crate) fn grow_to(&mut self, number: u64) {
+        while self.now().head.number < number {
+            let head = self.grow(self.now().head);
+            self.history.push(View { head, ..self.now() });
+        }
+    }
+
     /// Makes the blocks of the next second. Finality stalls at times, and then falls far behind the head.
     pub(crate) fn tick(&mut self, rng: &mut ChaCha8Rng) {
         let View { mut head, mut finalized } = self.now();
@@ -138,8 +146,17 @@ impl Upstream for Balancer<'_> {
                 return Err(SourceError::Unreachable("no answer".into()));
             }
         };
+        let chain_id = U64::from(CHAIN_ID + u64::from(backend == Backend::Foreign));
         if method == "eth_chainId" {
-            return Ok(json!(U64::from(CHAIN_ID + u64::from(backend == Backend::Foreign))));
+            return Ok(json!(chain_id));
+        }
+        if method == "eth_call" {
+            let hash = params[1]["blockHash"].as_str().unwrap().parse().unwrap();
+            let block = BlockRef { number: world.blocks[&hash].number, hash };
+            if !world.descends(view.head, block) {
+                return Err(SourceError::Refused(method, Some(-32000)));
+            }
+            return Ok(json!(B256::left_padding_from(&chain_id.to_be_bytes::<8>())));
         }
         let block = match params[0].as_str().unwrap() {
             "latest" => view.head,

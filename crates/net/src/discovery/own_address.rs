@@ -290,6 +290,7 @@ mod tests {
         }
     }
 
+    /// The test before this one bounds the liar's share of the time.
     #[test]
     #[should_panic(expected = "it follows the liar")]
     fn known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address() {

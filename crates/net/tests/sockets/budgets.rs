@@ -367,6 +367,7 @@ fn a_request_that_is_never_answered_does_not_keep_a_node_that_is_behind_from_rea
 
 /// These bytes have crossed our link. The limit on requests holds only for what we read.
 #[test]
+#[should_panic = "the kernel has taken"]
 fn known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host() {
     let node = Node::start(Config { needs_peers: false, max_peers: 150, ..config() });
     let mut flood =
@@ -386,7 +387,7 @@ fn known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one
     let read: u64 = flood.iter().map(|(_, peer)| node.network.received(*peer)).sum();
     let allowed = 2 * MIB as u64 + 128_000 * (1 + start.elapsed().as_secs());
     assert!(read <= allowed, "it has become worse: {read} bytes were read");
-    assert!(written > allowed, "it is fixed: only {written} bytes were taken");
+    assert!(written <= allowed, "the kernel has taken {written} bytes");
 }
 
 /// As a flood, these requests would take three times our patience.

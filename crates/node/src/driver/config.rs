@@ -70,11 +70,21 @@ fn share(settings: &Settings, divisor: u64) -> u64 {
     settings.memory_bytes.saturating_sub(unshared_bytes) / divisor
 }
 
-/// The size of blocks above which the allocator keeps no free memory while they are applied. That costs
-/// page faults (journal/the-cost-of-a-change.md). What it would keep is up to 32 times their size, and the least memory
-/// allowed has room for that of one megabyte.
+/// The room for the allocator's free memory. It has no share, and lies in what the others leave of theirs.
+/// To keep none costs page faults (journal/the-cost-of-a-change.md).
+pub(super) fn spare_bytes(settings: &Settings) -> usize {
+    (32 << 20) + settings.memory_bytes.saturating_sub(MIN_MEMORY_BYTES) as usize
+}
+
+/// The size of blocks above which the allocator keeps no free memory while they are applied. What it would keep is up
+/// to 32 times their size.
 pub(super) fn large_block_bytes(settings: &Settings) -> usize {
-    (1 << 20) + (settings.memory_bytes.saturating_sub(MIN_MEMORY_BYTES) / 32) as usize
+    spare_bytes(settings) / 32
+}
+
+/// What a download takes that waits for its disk.
+pub(super) fn full_backlog_bytes(settings: &Settings) -> usize {
+    3 * share(settings, BACKLOG_DIVISOR) as usize
 }
 
 pub(super) fn recent_piece_bytes(settings: &Settings) -> usize {
@@ -170,6 +180,18 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cold_store_takes_the_allocators_room_with_the_least_memory_and_never_with_the_default() {
+        let network = Network::parse("id = 7\nroot_interval = '2s'\nretained_roots = 8").unwrap();
+        for (memory_bytes, is_taken) in [(MIN_MEMORY_BYTES, true), (1 << 30, false)] {
+            let settings = Settings { memory_bytes, ..Settings::default() };
+            let (deltas, backlog) =
+                (store(&network, &settings).delta_bytes, full_backlog_bytes(&settings));
+            assert_eq!(deltas >= spare_bytes(&settings), is_taken);
+            assert_eq!(backlog >= spare_bytes(&settings), is_taken);
+        }
+    }
 
     #[test]
     fn old_blocks_take_a_small_part_of_the_memory_unless_the_operator_says_how_many() {

@@ -119,7 +119,7 @@ impl Told {
         if *are_forks_due {
             let new = Description::ask_forks(source)?;
             *are_forks_due = false;
-            if self.forks.list.lock().describe(&new.config, self.chain_id) {
+            if self.forks.describe(&new.config, self.chain_id) {
                 if !new.config.is_null() {
                     next.config = new.config;
                 }

@@ -70,13 +70,17 @@ fn save(path: &Path, records: Vec<String>, saved: &mut Vec<String>) {
 /// The `good` records, and as many other nodes' `saved` ones as keep the list from getting shorter. A few
 /// nodes that are cut off together would otherwise forget all but each other.
 fn topped_up(mut good: Vec<String>, saved: &[String]) -> Vec<String> {
-    // To parse a record is to check its signature.
     if good.len() >= saved.len() {
         return good;
     }
+    // To parse a record is to check its signature, so those that are in both lists are not parsed.
     let id = |record: &String| record.parse::<Enr>().ok().map(|record| record.node_id());
-    let listed: Vec<_> = good.iter().filter_map(id).collect();
-    let others = saved.iter().filter(|record| id(record).is_some_and(|id| !listed.contains(&id)));
-    good.extend(others.take(saved.len().saturating_sub(good.len())).cloned());
+    let listed: Vec<_> = good.iter().filter(|it| !saved.contains(it)).filter_map(id).collect();
+    let is_other = |record: &&String| {
+        !good.contains(record) && id(record).is_some_and(|id| !listed.contains(&id))
+    };
+    let others = saved.iter().filter(is_other).take(saved.len() - good.len());
+    let others = Vec::from_iter(others.cloned());
+    good.extend(others);
     good
 }

@@ -12,7 +12,7 @@ use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
 
 use super::clock::ClockCheck;
-use super::config::large_block_bytes;
+use super::config::{full_backlog_bytes, large_block_bytes, spare_bytes};
 use super::head_watch::HeadMoves;
 use super::inbox::{Inbox, Input};
 use super::last_block::LastBlock;
@@ -36,6 +36,9 @@ pub(super) struct Shared {
     pub proposals: Arc<Proposals>,
     /// See [`large_block_bytes`].
     pub large_block_bytes: usize,
+    /// See [`spare_bytes`] and [`full_backlog_bytes`].
+    pub spare_bytes: usize,
+    pub full_backlog_bytes: usize,
     /// The write and the checkpoint that are under way.
     pub writing: Stopwatch,
     pub checkpointing: Stopwatch,
@@ -86,6 +89,8 @@ impl Shared {
             chain,
             freshness,
             large_block_bytes: large_block_bytes(settings),
+            spare_bytes: spare_bytes(settings),
+            full_backlog_bytes: full_backlog_bytes(settings),
             trusts_anyone: !network.validators.is_empty() || !settings.root_source.is_empty(),
             store,
             proposals: Arc::new(proposals),

@@ -42,8 +42,16 @@ pub(super) fn run(
     let checkers = checkers.build().expect("threads can start");
     let reader = ThreadPoolBuilder::new().num_threads(1).thread_name(|_| "read-ahead".into());
     let reader = reader.build().expect("threads can start");
-    let mut sync_loop =
-        SyncLoop { shared, net, engine, checkers, reader, sketching: Arc::default(), store: None };
+    let mut sync_loop = SyncLoop {
+        shared,
+        net,
+        engine,
+        checkers,
+        reader,
+        sketching: Arc::default(),
+        delivered: Vec::new(),
+        store: None,
+    };
     let mut head_watch = HeadWatch::default();
     let mut was_idle = false;
     while !shared.is_stopping() {
@@ -93,6 +101,8 @@ struct SyncLoop<'a> {
     reader: ThreadPool,
     /// Each job that reads the store for a heal has a clone.
     sketching: Arc<()>,
+    /// The bytes that each peer has delivered, as the network was last told, by peer.
+    delivered: Vec<(PeerId, u64)>,
     /// Present while the store is open.
     store: Option<StoreChannels>,
 }
@@ -130,7 +140,10 @@ impl SyncLoop<'_> {
         let waits_for_store =
             self.shared.writing.elapsed() > SLOW || Arc::strong_count(&self.sketching) > 1;
         self.shared.own_delay.lock().observe(&report, waits_for_store);
-        self.net.report_delivered(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
+        let delivered = Vec::from_iter(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
+        let is_new = |total: &(PeerId, u64)| self.delivered.binary_search(total).is_err();
+        self.net.report_delivered(delivered.iter().copied().filter(is_new));
+        self.delivered = delivered;
         report.peers.iter().for_each(|peer| self.tell_what_is_arriving(peer.id));
         *self.shared.report.lock() = report;
         if self.store.is_some() {

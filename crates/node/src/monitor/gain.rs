@@ -371,13 +371,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "it is stuck for only"]
     fn known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times() {
         let stuck = Watched::new(Reason::Healing, Phase::Heal).stuck_seconds(|_, status| {
             status.progress.heal_passes += 1;
             status.progress.heal_bytes += 1 << 20;
             status.progress.stored_bytes = status.progress.stored_bytes.map(|it| it + (1 << 20));
         });
-        assert!((100..250).contains(&stuck), "stuck for {stuck} of 300 s");
+        assert!(stuck >= 100, "it has become worse: {stuck} of 300 s");
+        assert!(stuck >= 250, "it is stuck for only {stuck} of 300 s");
+    }
+
+    /// On a processor that following fills, one pass goes on for ever.
+    #[test]
+    #[should_panic = "it never says that it is stuck"]
+    fn known_issue_a_node_whose_one_heal_pass_gets_no_further_while_state_trickles_in_is_stuck() {
+        let mut node = Watched::new(Reason::Healing, Phase::Heal);
+        let trickling = node.stuck_seconds(|_, status| status.progress.heal_bytes += 100);
+        assert!(node.stuck_seconds(|_, _| {}) > 250, "it has become worse");
+        assert!(trickling > 0, "it never says that it is stuck");
     }
 
     #[test]

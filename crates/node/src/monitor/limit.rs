@@ -4,6 +4,7 @@
 //! up, the others take, so the peers' rates move and their sum does not.
 
 use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
 use std::{fmt, mem};
 
 use alloy_primitives::B256;
@@ -46,6 +47,11 @@ const MIN_QUOTA_BYTES: u64 = 64 << 20;
 
 /// A peer that supplies more than this share of the rate may be hard to replace.
 const REPLACEABLE_SHARE: f64 = 0.125;
+
+/// A node at rest is sampled after so long, or after it has used so much processor time. Samples each second
+/// would be a tenth of all that it does.
+const RESTING_SECONDS: f64 = 10.0;
+const RESTING_CPU_SECONDS: f64 = 0.1;
 
 /// What holds a join back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +136,17 @@ impl Gauge {
         self.swings.drain(..self.swings.len().saturating_sub(SWINGS));
     }
 
+    /// Whether a sample can be left out: the node has been synced in all that are kept, its root is far from
+    /// stale at this `root_age`, and its whole `cpu` time has hardly grown.
+    pub(crate) fn is_at_rest(&self, seconds: f64, cpu: Duration, root_age: Duration) -> bool {
+        let Some(last) = self.last() else { return false };
+        self.samples.len() == WINDOW
+            && self.samples.iter().all(|sample| sample.status.synced())
+            && root_age.as_secs_f64() < last.status.root_max_age_seconds / 2.0
+            && seconds - last.seconds < RESTING_SECONDS
+            && cpu.as_secs_f64() - last.busy_seconds * last.cores < RESTING_CPU_SECONDS
+    }
+
     /// How fast `counter` has lately been growing, a second.
     pub(crate) fn rate(&self, counter: impl Fn(&Sample) -> f64) -> f64 {
         match (self.samples.front(), self.samples.back()) {
@@ -192,7 +209,7 @@ impl Gauge {
     }
 
     /// Whether more work for the processor would slow nothing down. The last two samples count by themselves, so that
-    /// a load that has just begun shows within a second.
+    /// a load that has just begun shows within a second, or two after a rest.
     pub(crate) fn has_spare_cpu(&self) -> bool {
         let mut newest = self.samples.iter().rev();
         let (Some(last), Some(before)) = (newest.next(), newest.next()) else { return true };
@@ -279,6 +296,23 @@ mod tests {
         assert!(has_spare(|it| it.busy_seconds = it.seconds / 2.0));
         assert!(!has_spare(|it| it.busy_seconds = (it.seconds - 18.0).max(0.0)));
         assert!(!has_spare(|it| it.cpu_wait_seconds = Some(it.seconds)));
+    }
+
+    #[test]
+    fn samples_are_left_out_only_for_a_while_and_only_of_an_idle_follower_with_a_young_root() {
+        let follower = |since| {
+            let mut gauge = gauge(None, STEADY, |it| it.status.root_max_age_seconds = 16.0);
+            for sample in gauge.samples.iter_mut().filter(|it| it.seconds >= since) {
+                sample.status.reason = Reason::Following;
+            }
+            gauge
+        };
+        let ms = Duration::from_millis;
+        assert!(follower(0.0).is_at_rest(25.0, ms(20), ms(1_000)));
+        assert!(!follower(17.0).is_at_rest(25.0, ms(20), ms(1_000)));
+        assert!(!follower(0.0).is_at_rest(30.0, ms(20), ms(1_000)));
+        assert!(!follower(0.0).is_at_rest(25.0, ms(500), ms(1_000)));
+        assert!(!follower(0.0).is_at_rest(25.0, ms(20), ms(9_000)));
     }
 
     #[test]

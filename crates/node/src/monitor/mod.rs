@@ -16,6 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use larkspur_sync::Now;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -104,14 +105,29 @@ impl Monitor {
         }
     }
 
+    /// When it last read the node's counters, in seconds from its start. That is seldom while the node is
+    /// synced and has little to do, and a report would then say little that is new.
+    pub fn sampled_at(&self) -> Option<f64> {
+        self.watch.lock().gauge.last().map(|sample| sample.seconds)
+    }
+
     pub(crate) fn history(&self) -> Vec<Point> {
         self.watch.lock().history.points().to_vec()
     }
 
+    fn is_at_rest(&self, seconds: f64, cpu: Duration) -> bool {
+        let Ok((head, _)) = self.node.readable() else { return false };
+        let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
+        self.watch.lock().gauge.is_at_rest(seconds, cpu, age)
+    }
+
     fn sample(&self, cores: f64) {
-        let status = self.node.status();
         let seconds = self.started.elapsed().as_secs_f64();
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        if self.is_at_rest(seconds, cpu) {
+            return;
+        }
+        let status = self.node.status();
         // This reads a file for each thread, which a node that follows is spared.
         let cpu_wait = (!status.synced()).then(crate::machine::join_cpu_wait);
 
@@ -160,7 +176,7 @@ impl Monitor {
     }
 }
 
-/// Runs `step` on a new thread once every interval, for as long as the monitor lives.
+/// Runs `step` on a new thread once a second, for as long as the monitor lives.
 fn repeat(
     name: &str,
     monitor: Weak<Monitor>,
@@ -170,7 +186,7 @@ fn repeat(
         while let Some(monitor) = monitor.upgrade() {
             step(&monitor);
             drop(monitor);
-            thread::sleep(SAMPLE_INTERVAL);
+            thread::sleep(crate::machine::until_next_second());
         }
     };
     thread::Builder::new().name(name.to_owned()).spawn(run)?;

@@ -1,21 +1,35 @@
-//! The chain's forks, as a node's threads share them, and the file that keeps those which sources have described.
+//! The chain's forks, as a node's threads share them, and the file that keeps them for restarts and backups.
+//!
+//! While a node knows more than that file has, it holds a lock on an empty file, and no backup is made. The system ends
+//! such a lock when its process closes the file anywhere, so a node opens that only once.
 
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use larkspur_chain::Network;
 use larkspur_evm::{BlobParams, Header};
 use larkspur_gateway::{Description, ForkList};
 use larkspur_store::OsFileSystem;
 use parking_lot::Mutex;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{Flock, FlockType, fcntl_getlk};
+use serde_json::Value;
 use tracing::warn;
 
 use crate::{DataDir, two_copies};
 
 /// Room for two more descriptions, which a full disk then takes too.
 const SPARE_BYTES: usize = 4 << 10;
+
+/// A disk that takes longer than this to save the file is stalled.
+const SAVE_TIME: Duration = Duration::from_secs(5);
+
+/// How often a backup looks whether the save has ended.
+const SAVE_POLL: Duration = Duration::from_millis(20);
 
 /// The forks of the chain that a node follows through a root source. Clones share them.
 #[derive(Clone, Default)]
@@ -30,10 +44,57 @@ pub struct Forks {
 }
 
 struct File {
-    path: PathBuf,
+    datadir: DataDir,
     chain_id: u64,
     /// What it has.
     record: Option<Vec<u8>>,
+    /// It is missing while the disk is too full even for an empty file.
+    lock: Option<fs::File>,
+    /// Whether the last save failed.
+    is_failing: bool,
+}
+
+impl File {
+    fn save(&mut self, list: &Mutex<ForkList>) {
+        let record = list.lock().to_record(self.chain_id);
+        if record != self.record {
+            self.set_unsaved(true);
+            let path = self.datadir.forks();
+            let written = match &record {
+                Some(record) => two_copies::write(&OsFileSystem, &path, record, SPARE_BYTES),
+                None if path.exists() => fs::remove_file(&path),
+                None => Ok(()),
+            };
+            if let Err(error) = written {
+                if !std::mem::replace(&mut self.is_failing, true) {
+                    warn!(
+                        "cannot write {}: {error}; it will be tried again. Until then no backup can be \
+                         made, and a restart forgets any new fork that the network file lacks",
+                        path.display()
+                    );
+                }
+                return;
+            }
+            self.record = record;
+            self.is_failing = false;
+        }
+        self.set_unsaved(false);
+    }
+
+    fn set_unsaved(&mut self, is_unsaved: bool) {
+        if self.lock.is_none() {
+            // Another user who could open it could hold a lock on it.
+            let mut options = fs::File::options();
+            options.read(true).append(true).create(true).mode(0o600);
+            self.lock = options.open(self.datadir.forks_lock()).ok();
+        }
+        let operation =
+            if is_unsaved { FlockOperation::NonBlockingLockShared } else { FlockOperation::Unlock };
+        if let Some(lock) = &self.lock {
+            // A file system without locks opens no store.
+            fcntl_lock(lock, operation).ok();
+        }
+    }
 }
 
 impl Forks {
@@ -48,7 +109,13 @@ impl Forks {
         let record = read_record(datadir)?;
         let saved = record.as_ref().and_then(|it| ForkList::from_record(it, network.id));
         let list = saved.unwrap_or_default().under(network.forks.clone());
-        let file = File { path: datadir.forks(), chain_id: network.id, record };
+        let file = File {
+            datadir: datadir.clone(),
+            chain_id: network.id,
+            record,
+            lock: None,
+            is_failing: false,
+        };
         Ok(Self {
             list: Arc::new(Mutex::new(list)),
             file: Arc::new(Mutex::new(Some(file))),
@@ -56,32 +123,47 @@ impl Forks {
         })
     }
 
-    /// Gives the backup `to` the file of `from`, if there is one.
+    /// Gives the backup `to` the file of `from`, if there is one. Fails if a node in `from` knows more than that file and
+    /// cannot save it. The node's own process must not call this.
     pub fn pass_on(from: &DataDir, to: &DataDir) -> io::Result<()> {
+        let deadline = Instant::now() + SAVE_TIME;
+        while is_unsaved(from)? {
+            if Instant::now() > deadline {
+                return Err(io::Error::other(format!(
+                    "the node cannot save the chain's forks in {}, and without them a backup could run \
+                     calls under old rules. See the node's log",
+                    from.forks().display()
+                )));
+            }
+            thread::sleep(SAVE_POLL);
+        }
         read_record(from)?
-            .map_or(Ok(()), |it| two_copies::write(&OsFileSystem, &to.forks(), &it, 0))
+            .map_or(Ok(()), |it| two_copies::write(&OsFileSystem, &to.forks(), &it, SPARE_BYTES))
     }
 
-    /// Makes the described forks durable, if they have changed. After a failure the next call tries again.
-    pub(crate) fn save(&self) -> io::Result<()> {
+    /// Takes in a source's answer to `eth_config`, and saves what is new. See [`ForkList::describe`].
+    pub(crate) fn describe(&self, config: &Value, chain_id: u64) -> bool {
         let mut file = self.file.lock();
-        let Some(file) = file.as_mut() else { return Ok(()) };
-        let record = self.list.lock().to_record(file.chain_id);
-        if record != file.record {
-            match &record {
-                Some(record) => two_copies::write(&OsFileSystem, &file.path, record, SPARE_BYTES)?,
-                None => std::fs::remove_file(&file.path)?,
-            }
-            file.record = record;
+        if let Some(file) = file.as_mut() {
+            file.set_unsaved(true);
         }
-        Ok(())
+        let is_ours = self.list.lock().describe(config, chain_id);
+        if let Some(file) = file.as_mut() {
+            file.save(&self.list);
+        }
+        is_ours
+    }
+
+    /// Makes the forks durable, if they have changed. After a failure the next call tries again.
+    pub(crate) fn save(&self) {
+        if let Some(file) = self.file.lock().as_mut() {
+            file.save(&self.list);
+        }
     }
 
     /// Saves them for the last time. The folder may be another node's afterwards.
     pub(crate) fn close(&self) {
-        if let Err(error) = self.save() {
-            warn!("cannot save the forks that the root source has described: {error}");
-        }
+        self.save();
         *self.file.lock() = None;
     }
 
@@ -90,6 +172,14 @@ impl Forks {
         let rules =
             self.list.lock().rules(chain_id, (header, header.hash_slow()), header.timestamp, None);
         Some(rules.ok()?.blob_params())
+    }
+}
+
+/// Whether a node is running in `datadir`, and knows more than its file has.
+fn is_unsaved(datadir: &DataDir) -> io::Result<bool> {
+    match fs::File::open(datadir.forks_lock()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        lock => Ok(fcntl_getlk(lock?, &Flock::from(FlockType::WriteLock))?.is_some()),
     }
 }
 

@@ -28,7 +28,7 @@ pub struct Folder {
     pub path: PathBuf,
     /// Its settings.
     pub options: Options,
-    /// The most room that a full disk must have again: that of a whole checkpoint.
+    /// The room with which any node goes on after a full disk: that of a whole checkpoint.
     pub room_bytes: u64,
 }
 
@@ -47,13 +47,6 @@ impl Folder {
             );
         }
         Ok(store)
-    }
-
-    /// The room that a full disk must have again, after so many `tries` that did not advance the store. A follower
-    /// needs little, so the first takes that of one file. Each doubles it, or the same data would be downloaded and
-    /// lost over and over.
-    pub(super) fn room_to_try(&self, tries: u32) -> u64 {
-        self.options.file_bytes.saturating_mul(2u64.saturating_pow(tries)).min(self.room_bytes)
     }
 
     /// Whether there is room for `bytes`. The room is taken to find out, since under a quota a

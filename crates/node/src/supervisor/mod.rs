@@ -21,12 +21,12 @@
 mod access;
 mod folder;
 mod reports;
+mod room;
 mod trust;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use alloy_primitives::B256;
 use larkspur_store::{Error, Repair, Result, Store};
 use larkspur_sync::{ChainReader, Event, Ready, Resume, Write};
 use tracing::warn;
@@ -36,6 +36,7 @@ use self::access::read_for_reported_damage;
 pub use self::folder::Folder;
 pub(crate) use self::folder::MARKERS;
 pub use self::reports::DamageReports;
+use self::room::Room;
 pub use self::trust::{Trust, copy as copy_validators, is_halted, read as read_validators};
 
 /// How often a disk that has failed is tried again.
@@ -56,8 +57,7 @@ pub struct Supervisor {
     last_repair: Option<Repair>,
     /// The number of the base that the store had when its files last needed a check.
     base_at_check: Option<u64>,
-    /// How often it has gone on after a full disk since a write last advanced the store.
-    tries_for_room: u32,
+    room: Room,
 }
 
 /// What has to be done before the store is opened again.
@@ -86,6 +86,7 @@ impl Supervisor {
     /// right. From damage and a full disk the node recovers by itself.
     pub fn start(folder: Folder, access: Arc<Access>) -> Result<Self> {
         let mut supervisor = Self {
+            room: Room::new(folder.options.file_bytes, folder.room_bytes),
             folder,
             access,
             store: None,
@@ -93,7 +94,6 @@ impl Supervisor {
             logged: None,
             last_repair: None,
             base_at_check: None,
-            tries_for_room: 0,
         };
         supervisor.remedy.is_reported = supervisor.damage_reports().is_any_left();
         match supervisor.folder.open() {
@@ -132,12 +132,8 @@ impl Supervisor {
         if self.with_store(|store| write.make_room(store, &go_on)) == Some(false) {
             self.access.end(None);
         }
-        let before = self.reached();
         if let Some(written) = self.with_store(|store| write.run_while(store, go_on)) {
             let Some(written) = written else { return self.access.end(None) };
-            if self.reached() != before {
-                self.tries_for_room = 0;
-            }
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {
                 warn!("a block is being rolled back; the store will be reopened as it was before");
@@ -161,6 +157,9 @@ impl Supervisor {
     pub fn close(&mut self) {
         self.access.tell(Event::Closed);
         let mut store = self.store.take();
+        if let Some(store) = &store {
+            self.room.on_base(store.base().map(|base| base.number));
+        }
         let was_checked = self.access.is_checked();
         // The check does not read a base that is not held, and the store may yet be rolled back to it.
         let unheld_base = store.as_ref().and_then(Store::unheld_base).map(|base| base.number);
@@ -196,11 +195,6 @@ impl Supervisor {
         }
     }
 
-    /// The store's root, and the number of its base.
-    fn reached(&self) -> Option<(B256, Option<u64>)> {
-        self.store().map(|store| (store.root(), store.position().base().map(|base| base.number)))
-    }
-
     fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
         let (store, is_checked) = if let Some(store) = self.store.take() {
             (store, false)
@@ -212,6 +206,7 @@ impl Supervisor {
         } else {
             return Ok(None);
         };
+        self.room.on_base(store.base().map(|base| base.number));
         store.ensure_recovered()?;
         if self.remedy.is_reported && !self.check_reported(&store, is_checked, go_on)? {
             return Ok(None);
@@ -251,10 +246,10 @@ impl Supervisor {
         let Some(no_room) = self.remedy.no_room.clone() else { return Ok(true) };
         let wanted_bytes = match no_room {
             Error::NeedsRoom(needed) => needed.least_bytes.max(self.folder.room_bytes),
-            _ => self.folder.room_to_try(self.tries_for_room),
+            _ => self.room.room_to_try(),
         };
         if self.folder.has_room(wanted_bytes) {
-            self.tries_for_room = self.tries_for_room.saturating_add(1);
+            self.room.on_try();
             self.remedy.no_room = None;
             self.remedy.tries_until_compaction = 0;
             return Ok(true);

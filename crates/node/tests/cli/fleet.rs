@@ -7,9 +7,9 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::RUN;
 use crate::harness::{Place, Running, skip};
 use crate::reasons::{says, synced_peer};
+use crate::{RUN, common};
 
 fn admin(node: &Running, token: &str, method: &str, peer: &str) -> Value {
     let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": [peer] });
@@ -114,6 +114,35 @@ fn a_clone_that_a_common_peer_drops_for_its_twin_is_told_to_delete_its_key() {
         ))
     });
     advises(&says(&twins[0], "dropped_by_peers", "already connected"), "delete its node.key");
+}
+
+#[test]
+#[should_panic = "neither twin names the key"]
+fn known_issue_synced_nodes_that_share_a_key_warn_of_that() {
+    let place = Place::new();
+    let (peer, enode) = synced_peer(&place);
+    let start = |it| place.start(&format!("{RUN} --datadir {it} --nodiscover --peer {enode}"));
+    let first = start("data");
+    first.wait_for_block(1);
+    fs::create_dir(place.path("clone")).unwrap();
+    fs::copy(place.path("data/node.key"), place.path("clone/node.key")).unwrap();
+    let twins = [first, start("clone")];
+    twins[1].wait_for_block(1);
+
+    // The peer keeps one twin at a time, so each block comes to one of the two only by pushing the other off.
+    let mut validator = common::genesis(&place.path("later"));
+    common::advance(&mut validator);
+    for number in 2..=3 {
+        let (header, block) = common::advance(&mut validator);
+        peer.submit(header.signed(), &block.encode());
+        for twin in &twins {
+            twin.wait_for_block(number);
+        }
+    }
+    let names_key = |twin: &Running| {
+        twin.status()["advice"].to_string().contains("node.key") || twin.log().contains("own key")
+    };
+    assert!(twins.iter().any(names_key), "neither twin names the key");
 }
 
 #[test]

@@ -185,6 +185,21 @@ pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
+/// For a scenario that races one of the node's own deadlines, which a busy machine can make it miss. `is_in_time`
+/// must assert all that holds either way. At most one try may be late, and two must be in time.
+pub(crate) fn assert_in_time_twice(what: &str, mut is_in_time: impl FnMut() -> bool) {
+    let (mut in_time, mut late) = (0, 0);
+    while in_time < 2 {
+        if is_in_time() {
+            in_time += 1;
+        } else {
+            late += 1;
+        }
+        assert!(late <= 1, "{what} was late in {late} of {} tries", in_time + late);
+    }
+    println!("{what} was late in {late} tries");
+}
+
 /// A stream to which nothing more can be written until its other end, the first, is read.
 pub(crate) fn blocked_stream() -> (UnixStream, OwnedFd) {
     let (unread, stream) = UnixStream::pair().unwrap();

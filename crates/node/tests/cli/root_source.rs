@@ -17,9 +17,7 @@ fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandone
     place.write("network.toml", "id = 7\nroot_interval = '10s'\nretained_roots = 8");
     let root = common::genesis(&place.path("data/state")).root();
     source.add(&[(0xa1, 0xa0, root)]);
-    // Only a trusted source's head is taken without a block that shows its chain.
-    let flags = "--fresh-intervals 1000 --trust-root-source";
-    let node = place.start(&format!("{RUN} --root-source {} {flags}", source.url));
+    let node = place.start(&format!("{RUN} --root-source {} --fresh-intervals 1000", source.url));
     node.wait_for_block(1);
     source.add(&[(0xa2, 0xa1, root)]);
     node.wait_for_block(2);

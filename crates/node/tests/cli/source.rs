@@ -39,7 +39,7 @@ impl Source {
             let answer = |call: &Value| {
                 let (method, params) = (call["method"].as_str().unwrap(), &call["params"]);
                 let fault = current_fault.lock().clone();
-                let honest = || json!({ "result": result(&known.lock(), method, &params[0]) });
+                let honest = || json!({ "result": result(&known.lock(), method, params) });
                 let mut reply = fault(method, params).unwrap_or_else(honest);
                 if reply.is_object() {
                     reply["id"] = call["id"].clone();
@@ -96,9 +96,14 @@ pub(crate) fn block((name, parent, root): (u8, u8, B256)) -> Value {
     })
 }
 
-fn result(blocks: &[Value], method: &str, wanted: &Value) -> Value {
+fn result(blocks: &[Value], method: &str, params: &Value) -> Value {
+    let wanted = &params[0];
     match method {
         "eth_chainId" => json!("0x7"),
+        // A node calls nothing but `CHAINID`.
+        "eth_call" if blocks.iter().any(|it| it["hash"] == params[1]["blockHash"]) => {
+            json!(B256::with_last_byte(7))
+        }
         "eth_getBlockByNumber" => {
             json!(blocks.iter().rfind(|it| it["number"] == *wanted).or(blocks.last()))
         }

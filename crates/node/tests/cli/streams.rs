@@ -142,6 +142,23 @@ fn a_store_that_does_not_verify_is_not_streamed() {
 }
 
 #[test]
+fn a_store_with_a_sector_that_parity_mends_is_streamed_and_restored() {
+    let place = Place::new();
+    let mut store = common::genesis(&place.path("data/state"));
+    common::advance(&mut store);
+    store.close().unwrap();
+    // The next opening begins a file, so that the earlier one is linked and not copied.
+    let options = larkspur_store::Options::default();
+    larkspur_store::Store::open(place.path("data/state"), options).unwrap().close().unwrap();
+    place.flip_a_bit_under_parity("data/state");
+    let output = place.command(BACKUP).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    fs::write(place.path("stream"), output.stdout).unwrap();
+    place.output(RESTORE);
+    assert!(place.output("verify --datadir copy").contains("of block 1"));
+}
+
+#[test]
 fn a_terminal_a_closed_pipe_and_a_full_output_are_errors() {
     let (place, _) = with_stream();
     let master = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();

@@ -222,7 +222,10 @@ fn a_node_that_has_joined_at_a_block_neither_confirms_nor_refuses_it_and_confirm
 /// On a busy machine the follower can be too late, and the operator must then be told.
 #[test]
 fn a_node_that_is_stopped_just_after_a_block_waits_for_its_follower_to_fetch_that() {
-    wait_until("a follower was in time", follower_gets_the_block_of_a_stopping_node);
+    crate::harness::assert_in_time_twice(
+        "the follower",
+        follower_gets_the_block_of_a_stopping_node,
+    );
 }
 
 fn follower_gets_the_block_of_a_stopping_node() -> bool {

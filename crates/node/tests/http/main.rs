@@ -52,6 +52,10 @@ impl Backend for Puppet {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
+        // The monitor asks too, and is no client.
+        if std::thread::current().name() == Some("monitor") {
+            return Err(Reason::CatchingUp);
+        }
         self.reads_begun.fetch_add(1, SeqCst);
         drop(self.disk.lock());
         match self.reason.lock().clone() {

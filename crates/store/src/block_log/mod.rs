@@ -292,13 +292,16 @@ impl BlockLog {
         self.replay_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    /// Sets those, up to `most_bytes`, if more blocks wait than would be [read](Self::waiting) otherwise.
-    pub(crate) fn resume_replay(&self, most_bytes: u64) {
+    /// Sets those, up to `most_bytes`, if more blocks wait than would be [read](Self::waiting) otherwise. If the
+    /// replay `has_begun`, they are also set for fewer, so that new blocks do not displace the first.
+    pub(crate) fn resume_replay(&self, most_bytes: u64, has_begun: bool) {
         let state = self.state.lock();
         let blocks = state.contents.of(Kind::Checked);
         let waiting = state.contents.waiting.iter().filter_map(|number| blocks.get(number));
         let bytes: u64 = waiting.map(Entry::bytes).sum();
-        if bytes > 2 * self.least_budget_bytes {
+        let least_bytes =
+            if has_begun { self.least_budget_bytes / 2 } else { 2 * self.least_budget_bytes };
+        if bytes > least_bytes {
             self.set_replay_bytes(bytes.min(most_bytes));
         }
     }

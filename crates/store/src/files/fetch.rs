@@ -12,8 +12,12 @@ use super::prefetch::{ASKED_TOGETHER_BYTES, BLOCK_BYTES};
 use super::record::Location;
 use super::system::File;
 
-/// The reads that all answers together have under way. A block has about twice as many.
+/// The reads that all answers together have under way.
 const ANSWERS_DEPTH: usize = 32;
+
+/// The reads that a block has under way beside those. With a full queue, each of an answer's few rounds of reads would
+/// take 50 ms, and the volume would be idle between blocks while the askers' next requests are on their way.
+pub(super) const DEPTH_BESIDE_ANSWERS: usize = 40;
 
 /// The same while the node is behind. Following may need three quarters of a volume.
 const ANSWERS_DEPTH_BEHIND: usize = 12;
@@ -36,10 +40,16 @@ impl Extent {
         Self { bytes: start + at.start as u64..start + at.end as u64, ..self }
     }
 
-    /// The same with all of the stripe that it starts in. Stripes are aligned, so its neighbours there take no more reads.
+    /// The same with the rest of the stripe that it starts in. Stripes are aligned, so what follows it there takes no more reads.
+    pub(crate) fn with_rest_of_stripe(self, stripe_bytes: u64) -> Self {
+        let Range { start, end } = self.bytes;
+        Self { bytes: start..end.max((start + 1).next_multiple_of(stripe_bytes)), ..self }
+    }
+
+    /// The same with all of that stripe.
     pub(crate) fn with_first_stripe(self, stripe_bytes: u64) -> Self {
-        let start = self.bytes.start - self.bytes.start % stripe_bytes;
-        Self { bytes: start..self.bytes.end.max(start + stripe_bytes), ..self }
+        let Range { start, end } = self.bytes;
+        Self { bytes: start - start % stripe_bytes..end, ..self }.with_rest_of_stripe(stripe_bytes)
     }
 }
 
@@ -74,6 +84,11 @@ impl Answers {
     /// See [`Reader::set_is_behind`](crate::Reader::set_is_behind).
     pub(crate) fn set_is_behind(&self, is_behind: bool) {
         self.is_behind.store(is_behind, Relaxed);
+    }
+
+    /// Whether any waits for the device, or has since the last [step of maintenance](Self::take_has_waited).
+    pub(super) fn use_device(&self) -> bool {
+        self.has_waited.load(Relaxed) || self.waiting.load(Relaxed) > 0
     }
 
     /// Whether any has waited for the device since this was last called.

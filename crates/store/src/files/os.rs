@@ -6,7 +6,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
@@ -90,6 +90,7 @@ pub(super) fn reopen(
 }
 
 struct OsFile {
+    this: Weak<Self>,
     file: fs::File,
     path: PathBuf,
     direct: DirectAppends,
@@ -97,7 +98,12 @@ struct OsFile {
 
 impl OsFile {
     fn new(file: fs::File, path: &Path) -> Arc<Self> {
-        Arc::new(Self { file, path: path.into(), direct: DirectAppends::default() })
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            file,
+            path: path.into(),
+            direct: DirectAppends::default(),
+        })
     }
 }
 
@@ -178,14 +184,6 @@ impl File for OsFile {
     }
 
     fn sync_beside(&self, work: &mut dyn FnMut()) -> io::Result<()> {
-        std::thread::scope(|scope| {
-            let builder = std::thread::Builder::new().name("store-sync".into());
-            let thread = builder.spawn_scoped(scope, || self.sync());
-            work();
-            match thread {
-                Ok(thread) => thread.join().unwrap_or_else(|it| std::panic::resume_unwind(it)),
-                Err(_) => self.sync(),
-            }
-        })
+        super::syncers::sync_beside(self.this.upgrade().expect("it is borrowed"), work)
     }
 }

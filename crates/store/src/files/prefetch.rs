@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::fetch::{DEPTH_BESIDE_ANSWERS, Extent};
 use super::log::Log;
 use super::record::{self, Location, LogPosition, RecordKind};
 
@@ -61,8 +62,14 @@ impl Log {
     }
 
     /// Has the device start on all of `records` at once. Read one by one, they take ten times as long.
+    /// While answers use the device too, this leaves them their share of its queue, and so has to wait.
     pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
-        self.prefetch_runs(records.filter(|record| !self.deltas().has(*record)), BLOCK_BYTES);
+        let lacking = records.filter(|record| !self.deltas().has(*record));
+        if self.answers().use_device() {
+            self.fetch(lacking.map(Extent::of).collect(), BLOCK_BYTES, || DEPTH_BESIDE_ANSWERS);
+        } else {
+            self.prefetch_runs(lacking, BLOCK_BYTES);
+        }
     }
 
     /// The same for records that are all about to be read, and lie close together.

@@ -170,26 +170,23 @@ impl Log {
         })
     }
 
-    /// The files that should have parity and will not grow again, newest first.
-    fn ended_files(&self) -> Result<Vec<(Name, Arc<dyn File>)>> {
-        let mut files = Vec::new();
-        for name in [Name::Snapshot, Name::BaseSnapshot] {
-            if let Some(file) = self.folder().open(name)?
-                && file.size()? > 0
-            {
-                files.push((name, file));
-            }
-        }
-        let logs = self.files();
-        let ended = logs.range(..self.first_open_file()).rev();
-        files.extend(ended.map(|(number, file)| (Name::Log(*number), file.clone())));
-        Ok(files)
+    /// The files that should have parity and will not grow again, newest first. Each is opened only in its turn, since
+    /// a scrub takes days over them, and an open file keeps its room on the disk after compaction has removed it.
+    fn ended_files(&self) -> impl Iterator<Item = Result<(Name, Arc<dyn File>)>> {
+        let snapshots = [Name::Snapshot, Name::BaseSnapshot].into_iter().map(|name| {
+            let Some(file) = self.folder().open(name)? else { return Ok(None) };
+            Ok((file.size()? > 0).then_some((name, file)))
+        });
+        let numbers = Vec::from_iter(self.files().range(..self.first_open_file()).map(|it| *it.0));
+        let logs = numbers.into_iter().rev().filter_map(|it| Some((Name::Log(it), self.file(it)?)));
+        snapshots.filter_map(Result::transpose).chain(logs.map(Ok))
     }
 
     /// The ended files whose parity is missing or unfinished. It reads one entry for each file.
     pub(crate) fn files_without_parity(&self) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        for (name, file) in self.ended_files()? {
+        for ended in self.ended_files() {
+            let (name, file) = ended?;
             if self.folder().protected_bytes(&file)?.is_none()
                 && !self.is_head_of_another(name, &file)?
             {
@@ -219,7 +216,8 @@ impl Log {
     /// The ended files that have parity, and do not agree with it on the device. It reads all of both.
     pub(crate) fn files_unlike_parity(&self, go_on: &dyn Fn() -> bool) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        for (name, file) in self.ended_files()? {
+        for ended in self.ended_files() {
+            let (name, file) = ended?;
             if !self.folder().agrees_with_parity(&file, go_on)?
                 && self.folder().protected_bytes(&file)?.is_some()
             {

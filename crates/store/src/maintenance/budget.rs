@@ -16,7 +16,7 @@ use crate::{DiskUse, Result};
 const HELD_DIVISOR: u64 = 8;
 
 /// Old blocks take at most a 32nd of the flat size, which routine compaction leaves free under the size limit.
-/// An opening reads them all, so they also take no more than this.
+/// An opening in a large heal, in a replay or after damage reads them all, so they also take no more than this.
 const OLD_BLOCKS_DIVISOR: u64 = 32;
 const MAX_OLD_BLOCKS_BYTES: u64 = 512 << 20;
 
@@ -190,11 +190,15 @@ impl Maintenance {
             .min(MAX_OLD_BLOCKS_BYTES)
     }
 
-    /// What blocks that wait for a replay may take: the memory for history, and the most room that old blocks can have.
+    /// What blocks that wait for a replay may take: the memory that the held roots leave of theirs and of a heal's, and
+    /// the most room that old blocks can have.
     pub(crate) fn room_for_replay(&self, writer: &Writer) -> usize {
+        let held_bytes =
+            writer.shared().index.read().history_bytes() + self.collector.memory_bytes() as usize;
         let bytes = (writer.meta().stored_bytes / OLD_BLOCKS_DIVISOR)
             .min(MAX_OLD_BLOCKS_BYTES)
-            .min(writer.options().history_bytes as u64);
+            .min(writer.options().history_bytes as u64)
+            .min(writer.options().undo_bytes().saturating_sub(held_bytes) as u64);
         let new_bytes = bytes.saturating_sub(writer.shared().blocks.extra_bytes());
         if self.has_disk_for(writer, new_bytes) { bytes as usize } else { 0 }
     }
@@ -207,9 +211,9 @@ impl Maintenance {
         if options.retained_roots <= 1 {
             return 0;
         }
-        // The snapshot, the reserve and the block log grow without asking.
-        let growth_bytes = 2 * next_snapshot_bytes(writer)
-            + writer.space().file_bytes(options)
+        // The snapshot, the reserve and the block log grow without asking. Under a replay on trial only the last does.
+        let upkeep_bytes = 2 * next_snapshot_bytes(writer) + writer.space().file_bytes(options);
+        let growth_bytes = if writer.meta().position.is_on_trial() { 0 } else { upkeep_bytes }
             + options.block_log_bytes()
             + writer
                 .shared()
@@ -227,7 +231,11 @@ impl Maintenance {
     /// besides, so it leaves only half for history.
     pub(crate) fn oldest_within_memory(&self, writer: &Writer) -> Version {
         let divisor = if self.writes_large_block { 2 } else { 1 };
-        let replay_bytes = writer.shared().blocks.replay_bytes() as usize;
+        let mut replay_bytes = writer.shared().blocks.replay_bytes() as usize;
+        // No heal is using its memory, so blocks that wait for a replay take that first.
+        if writer.meta().position.head().is_some() {
+            replay_bytes = replay_bytes.saturating_sub(writer.options().heal_bytes);
+        }
         let history_bytes = writer.options().history_bytes.saturating_sub(replay_bytes) / divisor;
         let code_bytes = (history_bytes as u64 / 2).min(self.collector.memory_bytes());
         let index = writer.shared().index.read();

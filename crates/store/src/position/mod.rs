@@ -70,6 +70,7 @@ pub struct Progress {
 
 /// The place in a [replay](crate::Store::replay) before which all changes have been written.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
 pub struct Replayed {
     /// The hash of the header of its last block.
     pub last: B256,
@@ -77,6 +78,8 @@ pub struct Replayed {
     pub account: B256,
     /// That of its next slot, or zero if the account has not been begun.
     pub slot: B256,
+    /// The root that its blocks give, once that has been found to be their header's. Until then it is on trial.
+    pub root: Option<B256>,
 }
 
 /// The first block that a store lacks.
@@ -247,6 +250,12 @@ impl Position {
         } else {
             None
         }
+    }
+
+    /// Whether its last writes are those of a replay whose root has not been compared yet.
+    pub(crate) fn is_on_trial(&self) -> bool {
+        let Self::Moving(_, progress) = self else { return false };
+        progress.replayed.as_ref().is_some_and(|replayed| replayed.root.is_none())
     }
 
     pub(crate) fn is_returning(&self) -> bool {

@@ -7,7 +7,7 @@
 //! All of this only fills the page cache. It reports no error, and every record is checked when it is used.
 
 use alloy_primitives::B256;
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
 use larkspur_chain::BlockChanges;
 use larkspur_trie::{Path, Span, Tree};
 
@@ -20,8 +20,11 @@ use crate::pages::OpenPage;
 const GAP_BYTES: u64 = 32 << 10;
 
 /// A block writes its pages and deltas in the order of their keys. So the asker's next requests often need records
-/// beside those of this one. A scan then reads the whole stripe of this size that they lie in.
+/// beside those of this one. A scan then reads on to the end of the stripe of this size that they lie in.
 const STRIPE_BYTES: u64 = 128 << 10;
+
+/// It does so if this many of those requests need the stripe. A joiner sends most of them to other servers.
+const REQUESTS_FOR_STRIPE: usize = 3;
 
 /// To find that out it looks at this many times its own pages, and at most at so many.
 const LOOKAHEAD_FACTOR: usize = 16;
@@ -30,8 +33,8 @@ const MAX_LOOKAHEAD_PAGES: usize = 4096;
 /// A joiner asks for every code, in an order that is not quite that of the log. So code is always read in stripes.
 const CODE_STRIPE_BYTES: u64 = 64 << 10;
 
-/// The reads for a block that are under way beside a download's large write. They take about as much of the I/Os
-/// as that takes of the bytes.
+/// The reads for a block that are under way beside a download's large write, or while the writer waits for them. They take
+/// about as much of the I/Os as such a write takes of the bytes.
 const DEPTH_BESIDE_WRITES: usize = 80;
 
 /// The same otherwise. That keeps a volume busy, and adds little to each step of a sync.
@@ -81,10 +84,15 @@ impl Reader {
             |record: Location| (record.start.file, u64::from(record.start.offset) / STRIPE_BYTES);
         let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
         let later = pages_after(&self.shared.index.read(), &pages);
-        let wanted_later = HashSet::<_>::from_iter(later.iter().flat_map(unheld).map(stripe_of));
-        let extent = |record| match wanted_later.contains(&stripe_of(record)) {
-            true => Extent::of(record).with_first_stripe(STRIPE_BYTES),
-            false => Extent::of(record),
+        let mut requests = HashMap::<_, usize>::default();
+        for request in later.chunks(pages.len()) {
+            for stripe in HashSet::<_>::from_iter(request.iter().flat_map(unheld).map(stripe_of)) {
+                *requests.entry(stripe).or_default() += 1;
+            }
+        }
+        let extent = |record| match requests.get(&stripe_of(record)) {
+            Some(REQUESTS_FOR_STRIPE..) => Extent::of(record).with_rest_of_stripe(STRIPE_BYTES),
+            _ => Extent::of(record),
         };
         let extents = pages.iter().flat_map(unheld).map(extent);
         log.answers().fetch(log, extents.collect(), GAP_BYTES, go_on);
@@ -108,6 +116,17 @@ impl Reader {
     /// Waits until the parts of pages that `blocks` change are cached, for [`Store::with_parts_of`](crate::Store::with_parts_of).
     pub fn read_blocks_ahead(&self, blocks: &[impl BlockChanges]) -> PartsRead {
         let log = &self.shared.log;
+        let depth = || if log.is_appending() { DEPTH_BESIDE_WRITES } else { DEPTH_ALONE };
+        self.read_parts(blocks, depth)
+    }
+
+    /// The same for the writer, which holds up the download meanwhile.
+    pub(crate) fn read_blocks_now(&self, blocks: &[impl BlockChanges]) -> PartsRead {
+        self.read_parts(blocks, || DEPTH_BESIDE_WRITES)
+    }
+
+    fn read_parts(&self, blocks: &[impl BlockChanges], depth: impl Fn() -> usize) -> PartsRead {
+        let log = &self.shared.log;
         let Some(keys) = changed_keys(blocks) else { return PartsRead::TooMany };
         let mut pages = Vec::<(IndexedPage, Span)>::new();
         let mut stored_accounts = 0;
@@ -123,7 +142,6 @@ impl Reader {
             return PartsRead::Cached;
         }
 
-        let depth = || if log.is_appending() { DEPTH_BESIDE_WRITES } else { DEPTH_ALONE };
         let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
         for (page, _) in &pages {
@@ -132,7 +150,7 @@ impl Reader {
             let delta = page.stored.delta().filter(|delta| !log.deltas().has(*delta));
             fronts.extend(delta.map(Extent::of));
         }
-        log.fetch(fronts, 0, depth);
+        log.fetch(fronts, 0, &depth);
 
         let sections = pages.iter().filter(|(page, _)| is_large(page)).map(|(page, span)| {
             let base = page.stored.base();

@@ -232,6 +232,11 @@ impl Reader {
         self.published.read().held.iter().map(|(header, _)| header.clone()).collect()
     }
 
+    /// The versions of those roots.
+    pub(crate) fn held_versions(&self) -> Vec<Version> {
+        self.published.read().held.iter().map(|(_, view)| view.version()).collect()
+    }
+
     /// The numbers of the newest roots that are held with none missing between.
     pub fn held_numbers(&self) -> Option<RangeInclusive<u64>> {
         let published = self.published.read();

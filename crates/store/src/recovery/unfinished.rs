@@ -66,6 +66,11 @@ impl Unfinished {
         !self.is_empty() && !self.is_unwanted
     }
 
+    /// Whether they are a replay on trial.
+    pub(crate) fn is_on_trial(&self) -> bool {
+        self.pending.last_meta.as_ref().is_some_and(|meta| meta.position.is_on_trial())
+    }
+
     /// Cuts them off `log`, which was opened short of them, if they are unwanted.
     pub(super) fn roll_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
         if self.is_unwanted {

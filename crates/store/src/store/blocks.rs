@@ -5,6 +5,8 @@
 //! | is complete | one write, or pieces; then the header is declared | nothing is written |
 //! | is in a heal | pieces; then the header is declared | the blocks [wait](super::unchecked) for later ones |
 //!
+//! A [replay](super::replay) may write first, and then takes that back if the root is wrong.
+//!
 //! Over a heal, a right root may be the work of the heal. So a validator's block has the heal rolled back
 //! first, and is never confirmed if the base is gone.
 
@@ -56,7 +58,8 @@ pub enum Applied {
     Unchecked(Written),
     /// They do not finish the heal, and wait durably. The last is the [tip](Store::tip).
     Waiting(Written),
-    /// They do not lead from the base to their root. Nothing has changed.
+    /// They do not lead from the base to their root. Nothing has changed, or a replay's writes are to be
+    /// [rolled back](Store::must_reopen).
     WrongRoot,
     /// A validator's do not fit beside the base. Nothing has changed.
     NoRoom,
@@ -227,7 +230,7 @@ impl Store {
         blocks: &[impl BlockChanges],
         write: impl FnOnce(&mut Self) -> T,
     ) -> T {
-        let has_parts = matches!(self.reader.read_blocks_ahead(blocks), PartsRead::Share(_));
+        let has_parts = matches!(self.reader.read_blocks_now(blocks), PartsRead::Share(_));
         self.writer.set_has_parts(has_parts);
         let written = write(self);
         self.writer.set_has_parts(false);

@@ -88,7 +88,10 @@ impl Store {
     /// Takes up what the last run left unfinished, and applies again the blocks that damage has cost.
     fn resume_writing(&mut self, unfinished: Unfinished) -> Result<()> {
         self.drop_roots_without_room(0);
-        self.publish_disk_use();
+        // Until it is given room, the undo log neither takes records nor makes way. A trial needs it as it is.
+        if !unfinished.is_on_trial() {
+            self.publish_disk_use();
+        }
         self.unchecked.blocks = self.unchecked_blocks()?;
         let has_base = self.has_base();
         self.provisional = unfinished.resume(&mut self.writer, &self.reader)?;

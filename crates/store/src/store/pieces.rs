@@ -57,7 +57,7 @@ impl Goal<'_> {
         if matches!(self, Self::Replay(..)) { self } else { Self::Toward(self.target()) }
     }
 
-    fn progress(self) -> Progress {
+    pub(super) fn progress(self) -> Progress {
         let progress = Progress::toward(self.target());
         match self {
             Self::Before(next_block) => Progress { next_block: Some(next_block), ..progress },
@@ -161,6 +161,26 @@ impl Store {
             debts.append(&mut written.debts);
             if piece.is_last() {
                 return Ok(Written { debts, ..written });
+            }
+            piece.start = piece.end();
+        }
+    }
+
+    /// Has `write` make each piece of `set`, for as long as that returns true. Returns whether it has made all.
+    pub(super) fn write_pieces_by(
+        &mut self,
+        set: &WriteSet<'_>,
+        mut write: impl FnMut(&mut Self, Changes, Meta) -> Result<bool>,
+    ) -> Result<bool> {
+        self.writer.make_way_for(set.edits.len());
+        let mut piece = Piece::whole(set);
+        loop {
+            let (changes, meta) = self.plan_next(set, &mut piece)?;
+            if !write(self, changes, meta)? {
+                return Ok(false);
+            }
+            if piece.is_last() {
+                return Ok(true);
             }
             piece.start = piece.end();
         }

@@ -3,10 +3,14 @@
 //! A store that is larger than the page cache reads a page from the device for each change. A replay reads each page
 //! once, and neighbours together, so it never takes much longer than reading the store (journal/coming-back.md).
 //!
-//! To work out the root first would take a second pass. So its writes are those of a heal: the base stays under them,
-//! and the root is compared after the last. Each says how far the replay has come, and the next opening goes on from there.
+//! A wrong block must cost nothing, and to work out the root first takes a second pass. So the writes are made
+//! [on trial](super::trial) for as long as they can be taken back. If that ends early, the root of the remaining changes is
+//! worked out before the next write. Once the root is known to be right, the writes are those of a heal.
+//!
+//! Each write says how far the replay has come, and the next opening goes on from there.
 
-use std::thread;
+use std::cell::RefCell;
+use std::thread::{self, Scope, ScopedJoinHandle};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{BlockBody, TrustedHeader};
@@ -16,11 +20,11 @@ use super::blocks::{DOES_NOT_FOLLOW, decode};
 use super::pieces::Goal;
 use super::{Applied, Store};
 use crate::error::require;
-use crate::files::Read;
+use crate::files::{Log, Read};
 use crate::index::Walk;
 use crate::position::{Progress, Replayed};
-use crate::write::{Batch, Changes, Durability, Portions, StorageRoots};
-use crate::{DebtChange, Gaps, Result};
+use crate::write::{Batch, Changes, Durability, Portions, StorageRoots, root_in_order};
+use crate::{DebtChange, Error, Gaps, Result};
 
 /// A portion reads as much as the memory of a write, which is for its pages and for its lists, and at most this. Two
 /// portions must fit the page cache.
@@ -30,6 +34,16 @@ const MAX_READ_BYTES: usize = 128 << 20;
 const NEW_DELTAS_COST: u64 = 2;
 const OLD_DELTAS_COST: u64 = 16;
 
+/// When a [replay](Store::replay) compares its root.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RootCheck {
+    /// Before it writes. It then reads its pages twice.
+    First,
+    /// As late as costs no held root. Those may not be readable meanwhile, and if the root is wrong they come back only
+    /// when the store is [opened again](Store::must_reopen).
+    Late,
+}
+
 /// The changes that one write of a replay makes.
 struct Portion {
     batch: Batch,
@@ -37,6 +51,16 @@ struct Portion {
     from: Replayed,
     /// The I/Os for their pages and deltas.
     reads: Vec<Read>,
+}
+
+/// How a pass over the changes has ended.
+enum End {
+    Done,
+    /// The caller has stopped it.
+    Stopped,
+    /// Its next write could not have been taken back.
+    TrialOver,
+    WrongRoot,
 }
 
 impl Store {
@@ -64,8 +88,8 @@ impl Store {
         self.writer.shared().blocks.replay_bytes() as usize
     }
 
-    /// Leaves `bytes` to blocks that wait for a replay, in place of any before: of the memory for held roots and
-    /// deltas, and in the block log. It may have to compact for that, and asks `go_on` before each step.
+    /// Leaves `bytes` to blocks that wait for a replay, in place of any before: of the memory that held roots
+    /// leave, and in the block log. It may have to compact for that, and asks `go_on` before each step.
     pub fn reserve_for_replay(&mut self, bytes: usize, go_on: impl Fn() -> bool) -> Result<()> {
         if bytes == self.replay_bytes() {
             return Ok(());
@@ -95,16 +119,19 @@ impl Store {
                 break;
             }
         }
-        shared.blocks.resume_replay(self.writer.options().history_bytes as u64);
+        let has_begun = self.position().progress().replayed.is_some();
+        shared.blocks.resume_replay(self.writer.options().history_bytes as u64, has_begun);
     }
 
     /// Applies peers' consecutive `blocks`, of which the first follows the [tip](Self::tip). The validators must have
     /// signed a child of each. It asks `go_on` before each write, and returns `None` if that has ended it.
     ///
-    /// If they do not give their root, they stay [written](Applied::Waiting), and only a heal makes the store complete.
+    /// If they do not give their root, the store has the state and the roots that it had at its base, at once or when
+    /// it has been [opened again](Self::must_reopen).
     pub fn replay(
         &mut self,
         blocks: &[(TrustedHeader, Bytes)],
+        check: RootCheck,
         go_on: impl Fn() -> bool,
     ) -> Result<Option<Applied>> {
         let parent = blocks.first().map(|(first, _)| first.parent);
@@ -112,15 +139,26 @@ impl Store {
         let is_from_base = self.head().is_some();
         if is_from_base {
             let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
-            let written_bytes = self.bytes_to_replay(bytes);
+            let written_bytes = self.bytes_to_replay(bytes) + self.writer.undo_log().bytes();
             self.maintenance.compact_before_replay(&mut self.writer, written_bytes, &go_on)?;
         }
         let (bodies, header) = decode(blocks);
-        let debts = self.write_portions(&bodies, header, go_on);
+        let mut debts = Vec::new();
+        let end = self.make_passes(&bodies, header, check, &mut debts, &go_on);
         self.reader.set_replayed_share(None);
-        let Some(debts) = debts? else { return Ok(None) };
+        match end? {
+            End::Done => {}
+            End::Stopped | End::TrialOver => return Ok(None),
+            End::WrongRoot => {
+                if self.head().is_none() && self.has_base() {
+                    self.roll_back()?;
+                }
+                return Ok(Some(Applied::WrongRoot));
+            }
+        }
 
         let mut meta = self.writer.meta().clone();
+        // They may name code that they do not bring, and that has been collected since their root was compared.
         if !self.is_complete_at(header.root) {
             let written_to = Some(header.clone());
             let progress = Progress { written_to, ..Progress::toward(header.number) };
@@ -142,47 +180,128 @@ impl Store {
         }))
     }
 
-    /// Writes what is left of the `blocks` up to `header`, and returns the changes to debts. The device reads for each
+    /// Writes what is left of the `blocks` up to `header`, unless their root is wrong, and adds to `debts`.
+    fn make_passes(
+        &mut self,
+        blocks: &[BlockBody],
+        header: &TrustedHeader,
+        check: RootCheck,
+        debts: &mut Vec<DebtChange>,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<End> {
+        let first =
+            Replayed { last: header.hash(), account: B256::ZERO, slot: B256::ZERO, root: None };
+        let begun = self.position().progress().replayed.filter(|it| it.last == first.last);
+        let mut from = begun.map_or(first, |begun| *begun);
+        if from.root.is_none() {
+            let may_try = self.head().is_some() || self.position().is_on_trial();
+            if check == RootCheck::Late && may_try {
+                match self.write_portions(blocks, header, &mut from, debts, go_on)? {
+                    End::TrialOver => {}
+                    End::Done if !self.is_complete_at(header.root) => return Ok(End::WrongRoot),
+                    end => return Ok(end),
+                }
+            }
+            match self.compare_root(blocks, header, &from, go_on)? {
+                End::Done => from.root = Some(header.root),
+                end => return Ok(end),
+            }
+        }
+        self.write_portions(blocks, header, &mut from, debts, go_on)
+    }
+
+    /// Writes the changes `from` there on, and moves that to each portion that it begins. The device reads for each
     /// portion while the one before it is planned.
     fn write_portions(
         &mut self,
         blocks: &[BlockBody],
         header: &TrustedHeader,
-        go_on: impl Fn() -> bool,
-    ) -> Result<Option<Vec<DebtChange>>> {
-        let mut portions = Portions::new(blocks, self.writer.options());
-        if let Some(from) =
-            self.position().progress().replayed.filter(|it| it.last == header.hash())
-        {
-            portions.skip_to(from.account, from.slot);
-        }
-        portions.set_most_items(self.read_bytes() / self.writer.options().page_bytes);
-        self.reader.set_replayed_share(Some(portions.share_taken()));
+        from: &mut Replayed,
+        debts: &mut Vec<DebtChange>,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<End> {
+        let is_on_trial = from.root.is_none();
+        // Comparing the root counts as half of the work, and writing as the other half.
+        let share = |written: f64| if is_on_trial { written } else { written.midpoint(1.0) };
+        let mut portions = self.portions_from(blocks, from);
+        self.reader.set_replayed_share(Some(share(portions.share_taken())));
         let shared = self.writer.shared().clone();
-        let mut portion = self.take_portion(&mut portions, header.hash());
+        let mut portion = self.take_portion(&mut portions, from);
         shared.log.prefetch_in_turn(&portion.reads);
-        let mut debts = Vec::new();
         while go_on() {
-            self.reader.set_replayed_share(Some(portions.share_taken()));
-            let next =
-                (!portions.is_done()).then(|| self.take_portion(&mut portions, header.hash()));
-            let set = portion.batch.write_set(StorageRoots::Computed).with_layout(self.layout());
-            let goal = Goal::Replay(header.number, &portion.from);
-            let mut written = thread::scope(|scope| {
-                if let Some(next) = &next {
-                    // If no thread starts, each plan asks for its own pages.
-                    let builder = thread::Builder::new().name("store-prefetch".into());
-                    builder.spawn_scoped(scope, || shared.log.prefetch_in_turn(&next.reads)).ok();
+            self.reader.set_replayed_share(Some(share(portions.share_taken())));
+            *from = portion.from;
+            let mut next = (!portions.is_done()).then(|| self.take_portion(&mut portions, from));
+            let is_written = thread::scope(|scope| {
+                if let Some(next) = &mut next {
+                    prefetch(scope, &shared.log, std::mem::take(&mut next.reads));
                 }
-                self.write_in_pieces(&set, false, goal)
+                let set =
+                    portion.batch.write_set(StorageRoots::Computed).with_layout(self.layout());
+                let goal = Goal::Replay(header.number, from);
+                if is_on_trial {
+                    return self.write_on_trial(&set, goal, debts);
+                }
+                debts.append(&mut self.write_in_pieces(&set, false, goal)?.debts);
+                Ok(true)
             })?;
-            debts.append(&mut written.debts);
             match next {
+                _ if !is_written => return Ok(End::TrialOver),
                 Some(next) => portion = next,
-                None => return Ok(Some(debts)),
+                None => return Ok(End::Done),
             }
         }
-        Ok(None)
+        Ok(End::Stopped)
+    }
+
+    /// Finds out whether the changes `from` there on give the root of `header`. It reads as their writes would.
+    fn compare_root(
+        &self,
+        blocks: &[BlockBody],
+        header: &TrustedHeader,
+        from: &Replayed,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<End> {
+        let left = self.portions_from(blocks, from);
+        let stopped = Error::Io("the replay has been stopped".into());
+        let root = thread::scope(|scope| {
+            // The changes that have not been read for, where the last portion that has begins, and the thread for that.
+            let unread = RefCell::new((self.portions_from(blocks, from), Default::default(), None));
+            root_in_order(&self.writer, &left, &|account, slot| {
+                let (portions, begins, reading) = &mut *unread.borrow_mut();
+                while *begins <= (*account, *slot) && !portions.is_done() {
+                    if !go_on() {
+                        return Err(stopped.clone());
+                    }
+                    let share = left.share_taken().midpoint(portions.share_taken());
+                    self.reader.set_replayed_share(Some(share));
+                    let next = self.take_portion(portions, from);
+                    *begins = (next.from.account, next.from.slot);
+                    if let Some(earlier) = reading.take() {
+                        ScopedJoinHandle::join(earlier).ok();
+                    }
+                    *reading = prefetch(scope, self.log(), next.reads);
+                }
+                Ok(())
+            })
+        });
+        match root {
+            Ok(root) if root == Some(header.root) => Ok(End::Done),
+            Ok(_) => Ok(End::WrongRoot),
+            Err(error) if error == stopped => Ok(End::Stopped),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn portions_from<'a>(
+        &self,
+        blocks: &'a [BlockBody],
+        from: &Replayed,
+    ) -> Portions<'a, BlockBody> {
+        let mut portions = Portions::new(blocks, self.writer.options());
+        portions.skip_to(from.account, from.slot);
+        portions.set_most_items(self.read_bytes() / self.writer.options().page_bytes);
+        portions
     }
 
     /// What a portion should read.
@@ -190,8 +309,8 @@ impl Store {
         self.writer.options().write_bytes.saturating_mul(2).min(MAX_READ_BYTES)
     }
 
-    /// The next portion of the blocks that end with the header `last`. What that reads decides the size of the one after it.
-    fn take_portion(&self, portions: &mut Portions<'_, BlockBody>, last: B256) -> Portion {
+    /// The next portion of the blocks of this `replay`. What that reads decides the size of the one after it.
+    fn take_portion(&self, portions: &mut Portions<'_, BlockBody>, replay: &Replayed) -> Portion {
         let (account, slot) = portions.next_keys();
         let batch = portions.take(&Gaps::default(), None);
         let index = self.writer.shared().index.read();
@@ -209,6 +328,16 @@ impl Store {
         let most = (2 * edits.len()).min(self.writer.options().portion_items());
         portions.set_most_items(most.min(fitting as usize));
         drop(edits);
-        Portion { batch, from: Replayed { last, account, slot }, reads }
+        Portion { batch, from: Replayed { account, slot, ..replay.clone() }, reads }
     }
+}
+
+/// Has the device do `reads` in the background. If no thread starts, each page is read when it is needed.
+fn prefetch<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    log: &'scope Log,
+    reads: Vec<Read>,
+) -> Option<ScopedJoinHandle<'scope, ()>> {
+    let builder = thread::Builder::new().name("store-prefetch".into());
+    builder.spawn_scoped(scope, move || log.prefetch_in_turn(&reads)).ok()
 }

@@ -12,6 +12,9 @@ impl Store {
     /// Call it while there is nothing to write, for as long as it returns true.
     pub fn maintain(&mut self) -> Result<bool> {
         self.publish();
+        if self.position().is_on_trial() {
+            return Ok(false);
+        }
         self.drop_roots_without_room(0);
         let mut more = false;
         if !self.writer.options().read_only {
@@ -22,6 +25,11 @@ impl Store {
         self.drop_void_proposal();
         self.publish_disk_use();
         Ok(more)
+    }
+
+    /// The memory that [deltas](crate::Options::delta_bytes) take now.
+    pub fn held_delta_bytes(&self) -> usize {
+        self.writer.shared().log.deltas().memory_bytes()
     }
 
     /// Gives up the roots that the memory has no room for, or the size limit beside `write_bytes`.
@@ -86,7 +94,8 @@ impl Store {
         let waits_for_dropped =
             self.writer.meta().dropped.is_some() && !self.writer.may_give_up_base();
         if self.position().is_provisional() {
-            if is_small || !go_on() {
+            // A trial has found room before each write, and its blocks may be wrong.
+            if is_small || self.position().is_on_trial() || !go_on() {
                 return Ok(());
             }
             self.ensure_base_may_go(0)?;

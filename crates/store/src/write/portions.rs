@@ -106,13 +106,13 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
         first..(first + 1..self.count).find(|at| self.key(*at) != account).unwrap_or(self.count)
     }
 
-    /// What the changes `at` these indexes come to for each of their accounts.
-    pub(super) fn merged(&self, at: Range<usize>) -> impl Iterator<Item = (B256, AccountEdit<'a>)> {
+    /// The changes `at` these indexes, by account.
+    pub(super) fn by_account(&self, at: Range<usize>) -> impl Iterator<Item = Range<usize>> {
         let mut next = at.start;
         std::iter::from_fn(move || {
             let changes = (next < at.end).then(|| self.of_account(next))?;
             next = changes.end;
-            Some((*self.key(changes.start), merge(self, changes, None, usize::MAX)))
+            Some(changes)
         })
     }
 
@@ -242,7 +242,7 @@ impl<'a, B: BlockChanges> Portions<'a, B> {
 
 /// One change that does what these, oldest first, do to their account. Of its slots it has at least the first
 /// `most_slots` from `first_slot` on, and not many more are ever decoded together.
-fn merge<'a, B: BlockChanges>(
+pub(super) fn merge<'a, B: BlockChanges>(
     all: &Portions<'a, B>,
     changes: Range<usize>,
     first_slot: Option<B256>,

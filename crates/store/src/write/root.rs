@@ -13,7 +13,7 @@ use larkspur_trie::{
     Tree, nibble, shared_nibbles,
 };
 
-use super::portions::Portions;
+use super::portions::{Portions, merge};
 use super::writer::Writer;
 use crate::cores::map_on_all_cores;
 use crate::debts::Debts;
@@ -25,6 +25,12 @@ use crate::{Options, Result};
 
 /// The most changes that are made to one page at a time, and whose pages the device is asked for together.
 const CHANGES_TOGETHER: usize = 256;
+
+/// However little memory a write may take, so many slots of one account are decoded together.
+const LEAST_SLOTS_TOGETHER: usize = 4096;
+
+/// Is told an account and a slot, or zero, before the page with that change is read. An error ends the walk.
+pub(crate) type Pace<'a> = &'a dyn Fn(&B256, &B256) -> Result<()>;
 
 /// The root of the store after `blocks`, unless it would then lack any storage or code under that root.
 /// Storage that is owed is taken to be complete, and out of date only where the blocks change it.
@@ -42,13 +48,36 @@ pub(crate) fn root_of_pages_after<B: BlockChanges>(
     debts: &Debts,
     blocks: &[B],
 ) -> Result<Option<B256>> {
-    let changes = Portions::new(blocks, options);
-    let index = shared.index.read();
-    if !leaves_no_debt(debts, &index, &changes) {
+    root_after_changes(options, shared, debts, &Portions::new(blocks, options), None)
+}
+
+/// Like [`root_after`], for what is `left` of blocks whose earlier changes the store has. It reads the pages in the order of their
+/// keys, on this thread, and leaves reading ahead to `pace`.
+pub(crate) fn root_in_order<B: BlockChanges>(
+    writer: &Writer,
+    left: &Portions<'_, B>,
+    pace: Pace<'_>,
+) -> Result<Option<B256>> {
+    if !writer.meta().unlisted.is_empty() {
         return Ok(None);
     }
-    let walk = Walk { options, log: &shared.log, index: &index, tree: Tree::Accounts };
-    walk.root(Old::Cell(index.root(Tree::Accounts)), &changes).map(Some)
+    root_after_changes(writer.options(), writer.shared(), writer.debts(), left, Some(pace))
+}
+
+fn root_after_changes<B: BlockChanges>(
+    options: &Options,
+    shared: &Shared,
+    debts: &Debts,
+    changes: &Portions<'_, B>,
+    pace: Option<Pace<'_>>,
+) -> Result<Option<B256>> {
+    let index = shared.index.read();
+    if !leaves_no_debt(debts, &index, changes) {
+        return Ok(None);
+    }
+    let walk = Walk { options, log: &shared.log, index: &index, tree: Tree::Accounts, pace };
+    let old = Old::Cell(index.root(Tree::Accounts));
+    walk.root(old, changes, changes.taken()..changes.count()).map(Some)
 }
 
 fn leaves_no_debt<B: BlockChanges>(
@@ -62,9 +91,10 @@ fn leaves_no_debt<B: BlockChanges>(
         .iter()
         .filter(|(_, debt)| debt.owes_storage() || !debt.code.is_none_or(has_code))
         .peekable();
-    for (key, change) in changes.merged(0..changes.count()) {
-        let debt = owing.next_if(|(account, _)| **account == key);
-        let code = match change.update {
+    for of_account in changes.by_account(0..changes.count()) {
+        let key = changes.key(of_account.start);
+        let debt = owing.next_if(|(account, _)| *account == key);
+        let code = match merge(changes, of_account, None, 0).update {
             AccountUpdate::Delete => None,
             AccountUpdate::Set(state) => Some(state.code_hash),
             AccountUpdate::Patch(patch) => patch.code_hash.or(debt.and_then(|(_, debt)| debt.code)),
@@ -78,8 +108,6 @@ fn leaves_no_debt<B: BlockChanges>(
 
 /// The changes to one tree, by ascending key. Several may have the same key.
 trait TreeChanges: Sync {
-    fn count(&self) -> usize;
-
     fn key(&self, at: usize) -> &B256;
 
     /// What those at these indexes make of their leaves, which belong in `page`. An empty value deletes.
@@ -87,10 +115,6 @@ trait TreeChanges: Sync {
 }
 
 impl TreeChanges for Leaves {
-    fn count(&self) -> usize {
-        self.len()
-    }
-
     fn key(&self, at: usize) -> &B256 {
         &self.keys()[at]
     }
@@ -101,17 +125,22 @@ impl TreeChanges for Leaves {
 }
 
 impl<B: BlockChanges> TreeChanges for Portions<'_, B> {
-    fn count(&self) -> usize {
-        self.count()
-    }
-
     fn key(&self, at: usize) -> &B256 {
         self.key(at)
     }
 
     fn leaves(&self, at: Range<usize>, page: &Page, walk: Walk<'_>) -> Result<Leaves> {
         let mut leaves = Leaves::default();
-        for (key, change) in self.merged(at) {
+        for changes in self.by_account(at) {
+            let key = *self.key(changes.start);
+            // The change of a single block is decoded whole.
+            let most_slots = if changes.len() == 1 {
+                usize::MAX
+            } else {
+                walk.options.portion_items().max(LEAST_SLOTS_TOGETHER)
+            };
+            let from = |first_slot| merge(self, changes.clone(), first_slot, most_slots);
+            let change = from(None);
             let entry = page.find(&key).map(|at| &page.entries()[at]);
             let old =
                 entry.map(|it| Account::from_slim(page.value(it))).transpose()?.unwrap_or_default();
@@ -125,8 +154,15 @@ impl<B: BlockChanges> TreeChanges for Portions<'_, B> {
                 && [old.code_hash, code_hash] == [EMPTY_CODE; 2]
                 && change.slots.is_empty();
             let inline = entry.map_or(&[][..], |it| page.inline(it));
-            let storage_root =
-                if is_plain { EMPTY_ROOT } else { walk.storage_root(key, &change, inline)? };
+            let storage_root = if is_plain {
+                EMPTY_ROOT
+            } else {
+                walk.storage_root(
+                    key,
+                    Window { change, first_slot: B256::ZERO, most_slots, from: &from },
+                    inline,
+                )?
+            };
             leaves.push(key, &Account { nonce, balance, storage_root, code_hash }.slim());
         }
         Ok(leaves)
@@ -149,6 +185,48 @@ enum Old {
     Leaves(Page),
 }
 
+impl Old {
+    /// What is under a child of `path`. This must be a branch, or leaves.
+    fn child(&self, index: &Index, path: &Path, nibble: u8) -> Self {
+        match self {
+            Self::Cell(Cell::Branch { id, .. }) => {
+                Self::Cell(index.cells(*id)[usize::from(nibble)])
+            }
+            Self::Cell(_) => unreachable!("a page is read before it is divided"),
+            Self::Leaves(page) => Self::Leaves(page.part(path.child(nibble))),
+        }
+    }
+}
+
+/// The change to one account, with as many of its slots from `first_slot` on as are decoded together. One contract may
+/// have all the changes of a replay.
+struct Window<'a, 'b> {
+    change: AccountEdit<'a>,
+    first_slot: B256,
+    most_slots: usize,
+    /// Gives the change with other slots.
+    from: &'b dyn Fn(Option<B256>) -> AccountEdit<'a>,
+}
+
+impl Window<'_, '_> {
+    /// The indexes of all changed slots under `path`, if one window can have them. Paths must ascend.
+    fn move_to(&mut self, path: &Path) -> Option<Range<usize>> {
+        let Span { first, last } = path.span();
+        loop {
+            let keys = self.change.slots.keys();
+            if keys.len() < self.most_slots || keys.last() >= Some(&last) {
+                let start = keys.partition_point(|key| *key < first);
+                return Some(start..keys.partition_point(|key| *key <= last));
+            }
+            if self.first_slot == first {
+                return None;
+            }
+            self.change = (self.from)(Some(first));
+            self.first_slot = first;
+        }
+    }
+}
+
 /// What is under a path after them. The node that starts there depends on whether the path is left
 /// with a sibling, so this has the lone leaf itself, or the first branch.
 enum Top {
@@ -164,38 +242,76 @@ struct Walk<'a> {
     log: &'a Log,
     index: &'a Index,
     tree: Tree,
+    pace: Option<Pace<'a>>,
 }
 
 impl Walk<'_> {
-    fn root(self, old: Old, changes: &impl TreeChanges) -> Result<B256> {
-        let mut all = Children::default();
-        if changes.count() <= CHANGES_TOGETHER {
-            self.prefetch(changes, 0..changes.count());
+    fn root(self, old: Old, changes: &impl TreeChanges, at: Range<usize>) -> Result<B256> {
+        if at.len() <= CHANGES_TOGETHER {
+            self.prefetch(changes, at.clone());
         }
-        all.push(self.top(Path::ROOT, old, changes, 0..changes.count())?);
-        Ok(all.hash(self.tree.kind(), 0).root(0))
+        Ok(self.hash(self.top(Path::ROOT, old, changes, at)?))
     }
 
-    /// The storage root of an account that `change` does not delete, and that has these `inline` slots.
-    fn storage_root(self, account: B256, change: &AccountEdit<'_>, inline: &[u8]) -> Result<B256> {
+    fn hash(self, root: Top) -> B256 {
+        let mut all = Children::default();
+        all.push(root);
+        all.hash(self.tree.kind(), 0).root(0)
+    }
+
+    /// The storage root of an account that its change does not delete, and that has these `inline` slots.
+    fn storage_root(self, account: B256, mut slots: Window<'_, '_>, inline: &[u8]) -> Result<B256> {
         let tree = Tree::Storage(account);
         let cell = self.index.root(tree);
         let old = match cell.node() {
-            _ if change.wipe => Old::Cell(Cell::Empty),
-            Some(node) if change.slots.is_empty() => return Ok(node.hash()),
+            _ if slots.change.wipe => Old::Cell(Cell::Empty),
+            Some(node) if slots.change.slots.is_empty() => return Ok(node.hash()),
             Some(_) => Old::Cell(cell),
             None => Old::Leaves(Page::of_inline(inline)?),
         };
-        Walk { tree, ..self }.root(old, &*change.slots)
+        let walk = Walk { tree, ..self };
+        match slots.move_to(&Path::ROOT) {
+            Some(at) => walk.root(old, &*slots.change.slots, at),
+            None => Ok(walk.hash(walk.top_of_slots(Path::ROOT, old, &mut slots)?)),
+        }
+    }
+
+    /// What becomes of `old`, which is under `path`, by more changes to slots than may be decoded together.
+    fn top_of_slots(self, path: Path, old: Old, slots: &mut Window<'_, '_>) -> Result<Top> {
+        if let Some(at) = slots.move_to(&path) {
+            return self.top(path, old, &*slots.change.slots, at);
+        }
+        let old = self.read(path, old)?;
+        let mut tops = Vec::new();
+        for nibble in 0..16 {
+            let child = old.child(self.index, &path, nibble);
+            tops.push(self.top_of_slots(path.child(nibble), child, slots)?);
+        }
+        Ok(self.join(path, tops))
     }
 
     fn prefetch(self, changes: &impl TreeChanges, at: Range<usize>) {
+        if self.pace.is_some() {
+            return;
+        }
         let page = |at| self.index.page_above(self.tree, &Path::new(changes.key(at), 64));
         let mut pages = Vec::from_iter(at.filter_map(page));
         pages.dedup();
         if pages.len() > 1 {
             RawPage::prefetch(self.log, pages.into_iter());
         }
+    }
+
+    /// `old`, which is under `path`, as a branch or as leaves.
+    fn read(self, path: Path, old: Old) -> Result<Old> {
+        Ok(match old {
+            Old::Cell(Cell::Page { node, stored }) => {
+                let page = IndexedPage { tree: self.tree, path, node, stored };
+                Old::Leaves(RawPage::read(self.log, &page)?.decode()?)
+            }
+            Old::Cell(Cell::Empty) => Old::Leaves(Page::empty(self.tree.kind(), path)),
+            Old::Cell(Cell::Branch { .. }) | Old::Leaves(_) => old,
+        })
     }
 
     /// What becomes of `old`, which is under `path`, by the changes `at` these indexes.
@@ -206,25 +322,21 @@ impl Walk<'_> {
         changes: &impl TreeChanges,
         at: Range<usize>,
     ) -> Result<Top> {
-        let page = match old {
-            Old::Cell(Cell::Branch { id, .. }) => {
-                let cells = self.index.cells(id);
-                let child = |nibble| Old::Cell(cells[usize::from(nibble)]);
-                return self.top_of_children(path, &child, changes, at);
+        if let Some(pace) = self.pace.filter(|_| !at.is_empty()) {
+            match &self.tree {
+                Tree::Accounts => pace(changes.key(at.start), &B256::ZERO)?,
+                Tree::Storage(account) => pace(account, changes.key(at.start))?,
             }
-            Old::Cell(Cell::Page { node, stored }) => {
-                let page = IndexedPage { tree: self.tree, path, node, stored };
-                RawPage::read(self.log, &page)?.decode()?
-            }
-            Old::Cell(Cell::Empty) => Page::empty(self.tree.kind(), path),
-            Old::Leaves(page) => page,
-        };
-        if at.len() > CHANGES_TOGETHER && changes.key(at.start) != changes.key(at.end - 1) {
-            let child = |nibble| Old::Leaves(page.part(path.child(nibble)));
-            return self.top_of_children(path, &child, changes, at);
         }
-        let leaves = changes.leaves(at, &page, self)?;
-        Ok(self.top_of_page(page, &leaves))
+        let has_many =
+            at.len() > CHANGES_TOGETHER && changes.key(at.start) != changes.key(at.end - 1);
+        match self.read(path, old)? {
+            Old::Leaves(page) if !has_many => {
+                let leaves = changes.leaves(at, &page, self)?;
+                Ok(self.top_of_page(page, &leaves))
+            }
+            old => self.top_of_children(path, &old, changes, at),
+        }
     }
 
     fn top_of_page(self, mut page: Page, leaves: &Leaves) -> Top {
@@ -250,18 +362,18 @@ impl Walk<'_> {
         }
     }
 
-    /// The same as [`Self::top`], given what is under each `old` child of `path`.
+    /// The same as [`Self::top`], by the children of `path`.
     fn top_of_children(
         self,
         path: Path,
-        old: &(dyn Fn(u8) -> Old + Sync),
+        old: &Old,
         changes: &impl TreeChanges,
         at: Range<usize>,
     ) -> Result<Top> {
         let shares = shares(changes, at.clone(), path.depth());
-        let child = |(nibble, share): &(u8, Range<usize>)| {
+        let child = |walk: Walk<'_>, (nibble, share): &(u8, Range<usize>)| {
+            let old = old.child(walk.index, &path, *nibble);
             let path = path.child(*nibble);
-            let old = old(*nibble);
             if let Old::Cell(cell) = &old
                 && let Some(node) = cell.node().filter(|_| share.is_empty())
             {
@@ -269,31 +381,38 @@ impl Walk<'_> {
                 return Ok(Top::Branch(Subtree { path, node }));
             }
             if share.len() <= CHANGES_TOGETHER && at.len() > CHANGES_TOGETHER {
-                self.prefetch(changes, share.clone());
+                walk.prefetch(changes, share.clone());
             }
-            self.top(path, old, changes, share.clone())
+            walk.top(path, old, changes, share.clone())
         };
-        let tops = if at.len() > 16 * CHANGES_TOGETHER {
-            map_on_all_cores(self.options, &shares, child)
+        let Self { options, log, index, tree, pace } = self;
+        let tops: Result<Vec<Top>> = if at.len() > 16 * CHANGES_TOGETHER && pace.is_none() {
+            let apart = |it: &_| child(Walk { options, log, index, tree, pace: None }, it);
+            map_on_all_cores(options, &shares, apart).into_iter().collect()
         } else {
-            shares.iter().map(child).collect()
+            shares.iter().map(|it| child(self, it)).collect()
         };
-        let mut tops: Vec<Top> = tops.into_iter().collect::<Result<_>>()?;
+        let tops = tops?;
 
         let mut left = (0..16).filter(|nibble| !matches!(tops[usize::from(*nibble)], Top::Empty));
         match (left.next(), left.next()) {
-            (None, _) => Ok(Top::Empty),
             (Some(only), None) if shares[usize::from(only)].1.is_empty() => {
-                self.top(path.child(only), old(only), changes, 0..0)
+                self.top(path.child(only), old.child(index, &path, only), changes, 0..0)
             }
-            (Some(only), None) => Ok(tops.swap_remove(only.into())),
-            (Some(_), Some(_)) => {
-                let mut children = Children::default();
-                tops.into_iter().for_each(|top| children.push(top));
-                let node = children.hash(self.tree.kind(), path.depth()).top(0);
-                Ok(Top::Branch(Subtree { path, node: node.expect("it has two children") }))
-            }
+            _ => Ok(self.join(path, tops)),
         }
+    }
+
+    /// What is under `path`, given the `tops` of its children.
+    fn join(self, path: Path, mut tops: Vec<Top>) -> Top {
+        tops.retain(|top| !matches!(top, Top::Empty));
+        if tops.len() < 2 {
+            return tops.pop().unwrap_or(Top::Empty);
+        }
+        let mut children = Children::default();
+        tops.into_iter().for_each(|top| children.push(top));
+        let node = children.hash(self.tree.kind(), path.depth()).top(0);
+        Top::Branch(Subtree { path, node: node.expect("it has two children") })
     }
 }
 

@@ -1,13 +1,14 @@
 //! What code costs: shared, unnamed or very small.
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::Block;
 use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Span, Tree};
 
 use crate::crashes::is_log;
 use crate::layout::{commit_block, key, with_code};
-use crate::world::options;
+use crate::world::{World, options};
 
 /// A block in which each of these accounts gets that code, or loses its code if that is empty.
 fn set_codes(store: &mut Store, codes: impl IntoIterator<Item = (u64, Bytes)>) {
@@ -163,4 +164,34 @@ fn an_opening_misses_no_small_code_that_has_rotted_and_a_repair_loses_only_that_
     store.mend().unwrap();
     drop(store);
     lacks_only_that(&sound);
+}
+
+/// An account that has yet to come may name any code, so none is collected.
+#[test]
+#[should_panic = "the joiner has passed its size limit"]
+fn known_issue_a_joiner_keeps_within_its_size_limit_while_blocks_replace_much_code() {
+    const CODE_BYTES: u64 = 60_000;
+    let options = Options { page_bytes: 8_000, slack_bytes: 200_000, ..options() };
+    let world = World::sized(0, 100, 200);
+    let source = world.import(&SimFs::default(), options.clone());
+    let limit_bytes = options.disk_limit_bytes(source.stored_bytes() + CODE_BYTES);
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options).unwrap();
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, 50)).unwrap();
+    let mut most_bytes = 0;
+    for byte in 1..=10 {
+        let code = vec![byte; CODE_BYTES as usize];
+        let block =
+            Block { accounts: vec![with_code(B256::ZERO, &code)], codes: vec![code.into()] };
+        store.roll_forward(&[block], Default::default()).unwrap();
+        while store.maintain().unwrap() {}
+        most_bytes = most_bytes.max(disk.used_bytes());
+    }
+    assert!(most_bytes <= limit_bytes + 9 * CODE_BYTES, "it has become worse: {most_bytes}");
+    world.finish(&source, &mut store);
+    store.declare(world.header()).unwrap();
+    while store.maintain().unwrap() {}
+    let kept_bytes = store.stored_bytes();
+    assert!(kept_bytes < source.stored_bytes() + CODE_BYTES, "it has become worse: {kept_bytes}");
+    assert!(most_bytes <= limit_bytes, "the joiner has passed its size limit");
 }

@@ -2,8 +2,8 @@
 
 use alloy_primitives::B256;
 use larkspur_simfs::{Holds, Record, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Store};
-use larkspur_trie::Tree;
+use larkspur_store::{Error, Options, Scans, Sizes, Store};
+use larkspur_trie::{Span, Tree};
 
 use crate::crashes::is_log;
 use crate::layout::{change, commit, key};
@@ -98,6 +98,38 @@ fn deltas_are_folded_only_in_a_cold_store_that_can_then_hold_most_of_them() {
         let (bytes, _) = aged(&SimFs::cold(), delta_bytes);
         assert!(bytes > usual_bytes * 4 / 5, "{bytes} of {usual_bytes}");
     }
+}
+
+/// Ages a cold store, with an answer before each block if it `serves`. It must keep its size limit throughout.
+fn aged_beside_answers(options: Options, serves: bool) -> Sizes {
+    let mut store = young(&SimFs::cold(), options);
+    for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
+        if serves {
+            store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
+        }
+        commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        let used = store.reader().disk_use().unwrap();
+        assert!(used.bytes <= used.limit_bytes, "{used:?}");
+    }
+    store.reader().sizes().unwrap()
+}
+
+#[test]
+fn compaction_leaves_the_device_to_answers_until_the_size_limit_is_near() {
+    let garbage = |slack_bytes, serves| {
+        aged_beside_answers(Options { slack_bytes, ..options(0) }, serves).garbage
+    };
+    let (alone, beside_answers) = (garbage(128 << 20, false), garbage(128 << 20, true));
+    assert!(beside_answers > 2 * alone, "{beside_answers} for {alone}");
+    let near_limit = garbage(400_000, true);
+    assert!(near_limit < beside_answers / 2, "{near_limit} of {beside_answers}");
+}
+
+#[test]
+fn answers_that_never_end_do_not_keep_deltas_from_being_folded() {
+    let usual_bytes = aged_beside_answers(options(0), true).deltas;
+    let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000), true).deltas;
+    assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
 }
 
 fn is_delta(record: &Record) -> bool {

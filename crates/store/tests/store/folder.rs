@@ -1,6 +1,7 @@
 //! The store's folder on the real file system: locks, clones, read-only openings and formats.
 
-use std::collections::BTreeMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +36,46 @@ fn a_read_only_opening_changes_no_file_and_keeps_only_writers_out() {
     assert!(world.follow(&mut first).is_err() && first.maintain() == Ok(false));
     first.close().unwrap();
     assert_eq!(files(dir.path()), before);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_pause_of_a_scrub_keeps_the_room_of_more_than_one_removed_log_file() {
+    let (world, dir) = (World::new(3), tempfile::tempdir().unwrap());
+    let store = world.import_into(Store::open(dir.path(), options()).unwrap());
+    let (reader, writing) = (store.reader(), RefCell::new((world, store)));
+    let removed_and_open = || {
+        let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let open = open.filter_map(|it| fs::read_link(it.path()).ok());
+        let ours = open.filter(|it| it.starts_with(dir.path()));
+        BTreeSet::from_iter(ours.filter(|it| it.to_string_lossy().ends_with(".log (deleted)")))
+    };
+    // The first pause of each step lasts until several files have been compacted away.
+    let has_paused = Cell::new(false);
+    let pause = || {
+        if !has_paused.replace(true) {
+            let (world, store) = &mut *writing.borrow_mut();
+            let before = Vec::from_iter(files(dir.path()).into_keys());
+            let logs = before.iter().filter(|it| it.extension().is_some_and(|it| it == "log"));
+            while logs.clone().filter(|it| !it.exists()).count() < 3 {
+                world.follow(store).unwrap();
+                while store.maintain().unwrap() {}
+            }
+        }
+        assert!(removed_and_open().len() <= 1, "{:?}", removed_and_open());
+        true
+    };
+    pause();
+    let steps: [&dyn Fn(); 3] = [
+        &|| assert_eq!(reader.scrub(pause), Ok(true)),
+        &|| assert_eq!(reader.rehearse_opening(pause), Ok(Vec::new())),
+        &|| reader.scrub_parity(pause).unwrap(),
+    ];
+    for step in steps {
+        has_paused.set(false);
+        step();
+    }
+    assert!(has_paused.get());
 }
 
 #[test]

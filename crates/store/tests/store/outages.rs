@@ -105,6 +105,30 @@ fn a_small_store_whose_every_file_lies_on_bad_sectors_is_not_taken_for_a_dead_de
     assert_eq!(open_checked(&disk).unwrap().stored_bytes(), 0);
 }
 
+/// A reader can write no probe, and reading a file of up to 4 KiB does not show that the device works.
+#[test]
+#[should_panic = "a bad sector was taken for an outage"]
+fn known_issue_a_reader_of_a_tiny_store_tells_a_bad_sector_from_an_outage() {
+    let open = |code_bytes: usize| {
+        let disk = SimFs::default();
+        let mut store = disk.open_store(options()).unwrap();
+        store.write(&Proven::from_codes(vec![Bytes::from(vec![1; code_bytes])])).unwrap();
+        store.close().unwrap();
+        let mark = disk.files().into_iter().find(|path| path.ends_with("mark")).unwrap();
+        disk.make_unreadable(&mark, 0..1);
+        let changes = disk.changes();
+        let read = disk.open_store(Options { read_only: true, ..options() }).map(drop);
+        assert_eq!(disk.changes(), changes, "it has become worse");
+        let written = open_checked(&disk).unwrap().stored_bytes();
+        assert_eq!(written, code_bytes as u64, "it has become worse");
+        read.map_err(|error| error.to_string())
+    };
+    assert_eq!(open(6_000), Ok(()), "it has become worse");
+    let Err(error) = open(100) else { return };
+    assert!(error.contains("again and again"), "it has become worse: {error}");
+    panic!("a bad sector was taken for an outage");
+}
+
 #[test]
 fn a_repair_that_would_drop_much_stops_and_goes_on_once_those_files_are_deleted() {
     let (disk, options) = (SimFs::default(), Options::default());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use alloy_primitives::{B256, U256};
 use larkspur_chain::AccountState;
 use larkspur_simfs::{SectorHarm, SimFs};
-use larkspur_store::{Error, FileSystem, Options, ParityCheck, Store};
+use larkspur_store::{Detached, Error, FileSystem, Options, ParityCheck, Store};
 use larkspur_trie::{EMPTY_CODE, Proven};
 use rayon::prelude::*;
 
@@ -143,6 +143,31 @@ fn a_command_reads_and_backs_up_a_folder_with_any_bad_sector_and_leaves_the_fold
         validator.assert_has_confirmed_root(&backup);
         assert_eq!(backup.reader().files_without_parity(), Ok(Vec::new()));
         assert!(before.iter().all(|(path, bytes)| disk.read(path) == *bytes));
+    });
+}
+
+#[test]
+fn a_detached_clone_with_any_bad_sector_is_checked_and_read_out_after_its_folder_is_gone() {
+    let validator = aged(0);
+    validator.store.reader().clone_to(Path::new("/backup")).unwrap();
+    for_each_bad_sector(&validator.disk, "/backup", |disk, harm| {
+        harm();
+        let detached = Detached::open(Arc::new(disk.clone()), Path::new("/backup")).unwrap();
+        for path in disk.all_files().iter().filter(|path| path.starts_with("/backup")) {
+            disk.remove(path).unwrap();
+        }
+        let options = Options { read_only: true, ..options() };
+        let store = Store::open_on(detached.clone(), "/backup", options).unwrap();
+        validator.assert_has_confirmed_root(&store);
+
+        disk.create_dir(Path::new("/restored")).unwrap();
+        for mut file in detached.into_files().unwrap() {
+            let mut bytes = Vec::new();
+            std::io::Read::read_to_end(&mut file, &mut bytes).unwrap();
+            let copy = disk.create(&Path::new("/restored").join(&file.name)).unwrap();
+            copy.write_at(&bytes, 0).unwrap();
+        }
+        validator.assert_has_confirmed_root(&open_in(disk, "/restored", true));
     });
 }
 

@@ -42,6 +42,23 @@ fn ranges_are_read_in_a_few_large_reads_that_leave_their_scans_nothing_to_wait_f
 }
 
 #[test]
+fn a_server_that_gets_every_fourth_range_reads_little_of_the_pages_between_them() {
+    let disk = SimFs::cold();
+    let store = aged(&disk);
+    let (reader, sizes) = (store.reader(), store.reader().sizes().unwrap());
+    let device = disk.watch_prefetches(|| {
+        for span in (0..16).step_by(4).map(|nibble| Path::ROOT.child(nibble).span()) {
+            reader.read_scans_ahead(Scans::Storage(&[ACCOUNT], span), 2 << 20, || true);
+        }
+    });
+    assert!(
+        device.bytes < sizes.pages * 11 / 40 + sizes.deltas * 2,
+        "{} of {sizes:?}",
+        device.bytes
+    );
+}
+
+#[test]
 fn nothing_is_read_ahead_past_a_requests_size_or_time_or_in_a_store_that_is_cached() {
     let device = |disk: SimFs, bytes, go_on: bool| {
         let reader = aged(&disk).reader();

@@ -375,6 +375,24 @@ fn the_root_comes_back_whichever_files_were_away_together_over_several_starts() 
     });
 }
 
+/// The fuzzer excuses this refusal, so this holds it to the one case.
+#[test]
+fn a_repair_refuses_to_guess_only_if_the_last_file_the_mark_and_the_block_log_are_all_away() {
+    let (validator, last) = restored();
+    let mark = validator.disk.files().into_iter().find(|path| path.ends_with("mark")).unwrap();
+    let witnesses = [last, mark, validator.disk.block_log_files().pop().unwrap()];
+    for choice in 0..8 {
+        let disk = validator.disk.copy();
+        let away = witnesses.iter().enumerate().filter(|(at, _)| choice & 1 << at != 0);
+        away.for_each(|(_, path)| disk.make_unreadable(path, 0..usize::MAX));
+        let contents = || Vec::from_iter(disk.files().into_iter().map(|it| (disk.read(&it), it)));
+        let before = contents();
+        let repaired = disk.repair_store(validator.options.clone());
+        assert_eq!(repaired.is_err(), choice == 0b111, "{choice:03b}: {repaired:?}");
+        assert!(repaired.is_ok() || contents() == before, "the refusal has changed a file");
+    }
+}
+
 #[test]
 fn a_set_back_store_keeps_its_floor_when_the_block_log_fails_at_a_later_start() {
     let (validator, last) = restored();

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use larkspur_chain::AccountChange;
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, Options, Result, Store};
 use larkspur_trie::Proven;
@@ -85,6 +86,44 @@ fn a_crash_at_any_call_leaves_right_roots_and_most_kills_leave_all() {
         count_held(*at, 0) < 6
     });
     assert!(losses.count() < moments.len() / 4);
+}
+
+/// The kill falls between a write and its undo record.
+#[test]
+#[should_panic = "kills have cost the older roots"]
+fn known_issue_every_held_root_outlasts_a_kill_at_any_call() {
+    let (mut story, mut store) = Story::new(6, options());
+    let disk = story.disk.clone();
+    let (followed, moments) = disk.record(|| story.follow(&mut store, 2));
+    followed.unwrap();
+    let losses = moments.iter().enumerate().filter(|(at, moment)| {
+        let held = story.read_held(&crashed(moment, 0, *at).open_store(options()).unwrap());
+        assert!(held.last() >= Some(&6), "it has become worse: {held:?}");
+        held.len() < 6
+    });
+    let (losses, kills) = (losses.count(), moments.len());
+    assert!(losses <= kills / 20, "it has become worse: {losses} of {kills}");
+    assert!(losses == 0, "{losses} of {kills} kills have cost the older roots");
+}
+
+/// An undo record names about 8,000 pages at most.
+#[test]
+#[should_panic = "the roots before the deletion are lost"]
+fn known_issue_every_held_root_outlasts_a_stop_after_a_block_that_destroys_many_pages() {
+    use crate::layout::{change, commit, key};
+
+    let (disk, options) = (SimFs::default(), Options { file_bytes: 1 << 20, ..options() });
+    let mut store = disk.open_store(options.clone()).unwrap();
+    commit(&mut store, [change(key(0), (0..100_000).map(key), &[1; 32])]);
+    commit(&mut store, [AccountChange { key: key(0), ..AccountChange::default() }]);
+    commit(&mut store, [change(key(1), [], &[])]);
+    let numbers = |store: &Store| Vec::from_iter(store.reader().held().iter().map(|it| it.number));
+    let before = numbers(&store);
+    assert!(before.ends_with(&[1, 2, 3]), "it has become worse: {before:?}");
+    store.close().unwrap();
+    let after = numbers(&disk.open_store(options).unwrap());
+    assert!(after.ends_with(&[2, 3]), "it has become worse: {after:?}");
+    assert_eq!(after, before, "the roots before the deletion are lost");
 }
 
 #[test]

@@ -67,7 +67,9 @@ impl WaitingBlocks {
         let after = |header: &TrustedHeader| header.number.saturating_add(1);
         let after_tip = held.tip.as_ref().map(after);
         let base = held.position.base().filter(|_| held.position.has_base());
-        self.next = after_tip.filter(|number| *number >= oldest).unwrap_or(next_to_roll);
+        // A replay that has begun goes on with its blocks, however old they are.
+        let is_replaying = held.position.progress().replayed.is_some();
+        self.next = after_tip.filter(|it| is_replaying || *it >= oldest).unwrap_or(next_to_roll);
         self.first_for_tip = after_tip.map_or(u64::MAX, |number| base.map_or(number, after));
         self.unsaved = self.unsaved.split_off(&oldest.min(self.first_needed()));
     }
@@ -122,5 +124,40 @@ impl WaitingBlocks {
         self.unsaved = unsaved;
         self.last_saved = waiting.last().map(|it| it.signed.header.number);
         waiting
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use larkspur_chain::Header;
+    use larkspur_simfs::SimFs;
+    use larkspur_store::{Options, Position, Progress, Replayed};
+
+    use super::*;
+
+    fn header(number: u64) -> TrustedHeader {
+        TrustedHeader::vouched(Header { number, ..Header::default() }, B256::ZERO)
+    }
+
+    #[test]
+    fn a_replay_that_has_begun_keeps_all_its_blocks_saved_though_they_are_before_the_window() {
+        let blocks = Blocks::default();
+        for number in (1..=20).chain([500]) {
+            blocks.insert(header(number), vec![0; 100].into());
+        }
+        let saved = |replayed| {
+            let store = SimFs::default().open_store(Options::default()).unwrap();
+            let position =
+                Position::Moving(header(0), Progress { replayed, ..Progress::default() });
+            let held = Held { position, tip: Some(header(0)), ..Held::of(&store) };
+            let mut waiting = WaitingBlocks::new(blocks.clone(), &[], 500);
+            waiting.review(&held, 400, u64::MAX);
+            waiting.take().len()
+        };
+        let zero = B256::ZERO;
+        let replayed = Replayed { last: zero, account: zero, slot: zero, root: None };
+        assert_eq!(saved(Some(Box::new(replayed))), 21);
+        assert_eq!(saved(None), 5);
     }
 }

@@ -3,8 +3,8 @@
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
-    Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Proofs, Reader, Result, SavedBlock,
-    Sender, Store, Submitted, Written, decode_block,
+    Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Proofs, Reader, Result, RootCheck,
+    SavedBlock, Sender, Store, Submitted, Written, decode_block,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -44,7 +44,7 @@ pub(crate) enum Change {
         is_after_absence: bool,
     },
     /// The same for [`Store::replay`].
-    Replay { blocks: Vec<(TrustedHeader, Bytes)>, is_after_absence: bool },
+    Replay { blocks: Vec<(TrustedHeader, Bytes)>, check: RootCheck, is_after_absence: bool },
     /// Nothing changes, but so many bytes are [left](Store::reserve_for_replay) to blocks that wait.
     Reserve(usize),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
@@ -221,9 +221,9 @@ impl Write {
                 note_merged(&blocks, is_after_absence, &store.reader());
                 Outcome::Applied(follow(&blocks, store)?)
             }
-            Change::Replay { blocks, is_after_absence } => {
+            Change::Replay { blocks, check, is_after_absence } => {
                 note_merged(&blocks, is_after_absence, &store.reader());
-                let Some(applied) = store.replay(&blocks, go_on)? else { return Ok(None) };
+                let Some(applied) = store.replay(&blocks, check, go_on)? else { return Ok(None) };
                 keep_if_right(&applied, &blocks, store)?;
                 Outcome::Applied(applied)
             }

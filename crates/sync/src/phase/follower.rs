@@ -267,9 +267,14 @@ impl Follower {
         self.behind_since = None;
     }
 
-    /// Notes that the blocks after `head` did not give their header's root, or cannot be checked.
-    pub(super) fn on_bad_block(&mut self, head: &TrustedHeader) {
-        self.bad_block_after = Some(head.number);
+    /// Notes that the blocks after this `number` did not give their header's root, or cannot be checked.
+    pub(super) fn on_bad_block(&mut self, number: u64) {
+        self.bad_block_after = Some(number);
+    }
+
+    /// The last such number.
+    pub(super) fn bad_block_after(&self) -> Option<u64> {
+        self.bad_block_after
     }
 
     /// Notes that the store is not complete.

@@ -61,7 +61,7 @@ enum Mode {
         /// Whether it was complete before.
         was_complete: bool,
     },
-    /// A validator's block has met a heal, and the store is about to be opened again without that.
+    /// A validator's block has met a heal, or a replay was wrong. The store is about to be opened again without those writes.
     RollingBack,
 }
 
@@ -69,6 +69,8 @@ enum Mode {
 #[derive(Debug, Default)]
 pub(crate) struct Carried {
     pub submissions: Submissions,
+    /// See [`Follower::bad_block_after`].
+    bad_block_after: Option<u64>,
 }
 
 /// The parts of the engine that a [`Syncer`] consults and does not own.
@@ -143,7 +145,10 @@ impl Syncer {
         if held.position.base().is_none() && stored_bytes > 0 {
             pivot.wait_for_a_recent_head();
         }
-        let follower = Follower::new(config, tip);
+        let mut follower = Follower::new(config, tip);
+        if let Some(number) = carried.bad_block_after {
+            follower.on_bad_block(number);
+        }
         Self {
             mode: held.position.head().cloned().map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config, nodes),
@@ -193,7 +198,7 @@ impl Syncer {
         if !matches!(self.mode, Mode::RollingBack) {
             return Carried::default();
         }
-        Carried { submissions: self.submissions }
+        Carried { submissions: self.submissions, bad_block_after: self.follower.bad_block_after() }
     }
 
     pub(crate) fn snap(&self) -> &SnapSync {
@@ -254,6 +259,11 @@ impl Syncer {
     /// Whether the store is complete at a root, or is going from one to the next.
     pub(crate) fn is_complete(&self) -> bool {
         matches!(self.mode, Mode::Complete(_) | Mode::Committing { was_complete: true })
+    }
+
+    /// The same, or it is in a replay that an earlier opening has begun.
+    pub(crate) fn goes_by_blocks(&self) -> bool {
+        self.is_complete() || self.held.position.progress().replayed.is_some()
     }
 
     /// Whether blocks are being applied to a complete store.

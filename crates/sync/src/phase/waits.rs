@@ -20,9 +20,12 @@ const FIRST_PIVOTS: u32 = 16;
 const MAX_PIVOTS: u32 = 256;
 
 /// After this many pivots that were served and still brought no fresh root, the majority alone chooses for a while.
-/// The next time takes twice as many, then three times, and so on. Heals from a slow, honest peer get shorter
-/// one by one, so each longer interruption must be followed by more of them in a row.
-const FRUITLESS_PER_TURN: u32 = 4;
+/// A peer that is late on purpose can make each of them last most of a minute.
+const FIRST_FRUITLESS: u32 = 2;
+
+/// Each further time takes this many more. Heals from a slow, honest peer get shorter one by one, so each longer
+/// interruption must be followed by more of them in a row.
+const MORE_FRUITLESS: u32 = 6;
 
 /// The current wait, and what the earlier ones have shown.
 #[derive(Debug, Default)]
@@ -95,7 +98,7 @@ impl Waits {
 
     fn on_fruitless(&mut self) {
         self.fruitless += 1;
-        if self.fruitless / FRUITLESS_PER_TURN > self.turns {
+        if self.fruitless >= FIRST_FRUITLESS + self.turns * MORE_FRUITLESS {
             self.turns += 1;
             self.fruitless = 0;
             self.turn_left = (self.turns * FIRST_PIVOTS).min(MAX_PIVOTS);
@@ -121,13 +124,13 @@ mod tests {
             }
             heals
         };
-        assert_eq!([(); 3].map(|()| heals_in_a_row()), [4, 8, 12]);
+        assert_eq!([(); 3].map(|()| heals_in_a_row()), [2, 8, 14]);
     }
 
     #[test]
     fn a_turn_of_the_vote_ends_even_if_each_of_its_heals_gets_to_a_stale_root() {
         let mut waits = Waits::default();
-        (0..FRUITLESS_PER_TURN + FIRST_PIVOTS).for_each(|_| waits.on_healed(false));
+        (0..FIRST_FRUITLESS + FIRST_PIVOTS).for_each(|_| waits.on_healed(false));
         assert!(!waits.is_votes_turn());
     }
 }

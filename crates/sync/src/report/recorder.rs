@@ -192,8 +192,8 @@ impl Recorder {
             round_trip: peer.pace().round_trip(),
         });
         let progress = match store {
-            Some((snap, is_complete)) => {
-                Progress { joining_share, ..self.progress(snap, is_complete, state_bytes) }
+            Some((snap, goes_by_blocks)) => {
+                Progress { joining_share, ..self.progress(snap, goes_by_blocks, state_bytes) }
             }
             None => self.progress.clone(),
         };
@@ -214,14 +214,19 @@ impl Recorder {
         }
     }
 
-    fn progress(&self, snap: &SnapSync, is_complete: bool, state_bytes: Option<u64>) -> Progress {
+    fn progress(
+        &self,
+        snap: &SnapSync,
+        goes_by_blocks: bool,
+        state_bytes: Option<u64>,
+    ) -> Progress {
         // Keys that were chosen to lie close together make a tree seem of any size.
         let within_whole = |bytes: u64| state_bytes.map_or(bytes, |whole| bytes.min(whole));
         let remaining = self.remaining_bytes(snap, state_bytes).map(|all| all.map(within_whole));
         let heal = snap.heal();
         let phase = match heal.pivot() {
             Some(_) => Phase::Heal,
-            None if is_complete => Phase::Follow,
+            None if goes_by_blocks => Phase::Follow,
             None if snap.is_downloading() || !snap.debts().needs_healing() => Phase::Download,
             None => Phase::Heal,
         };

@@ -68,7 +68,7 @@ pub enum Phase {
     Download,
     /// Reconciling ranges from older pivots with one root.
     Heal,
-    /// The tree is complete, and blocks move it on.
+    /// Blocks move the tree on from a complete root.
     Follow,
 }
 

@@ -1,5 +1,6 @@
 //! A download that is larger than the page cache has the pages of each block read before it applies that block.
 
+use alloy_primitives::B256;
 use larkspur_sync::{Event, Job};
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Request};
@@ -91,4 +92,21 @@ fn a_read_ahead_that_never_ends_does_not_keep_a_join_from_ending() {
         joiner.run_for(&chain, TURN * 5, |_| true);
     }
     joiner.finish(&chain);
+}
+
+#[test]
+fn the_last_blocks_of_a_join_that_have_been_read_ahead_are_not_merged_with_later_ones() {
+    let (mut chain, mut joiner) = cold_download();
+    let is_not_last = |it: &mut Exchange| !it.is_accounts_with(B256::repeat_byte(0xff));
+    joiner.answers_per_turn = usize::MAX;
+    joiner.run(&chain, is_not_last, |joiner| !joiner.withheld.is_empty());
+    for _ in 0..3 {
+        add_block(&mut chain);
+        joiner.run_for(&chain, TURN * 5, is_not_last);
+    }
+    finish_read(&mut joiner);
+    joiner.deliver_withheld();
+    joiner.finish(&chain);
+    let held = joiner.store().reader().held();
+    assert_eq!(Vec::from_iter(held.iter().map(|header| header.number)), [0, 1, 3]);
 }

@@ -288,6 +288,23 @@ fn a_sketch_that_was_asked_for_before_the_store_was_reopened_is_not_used() {
     joiner.finish(&chain);
 }
 
+/// A full disk and a rollback both close the store. `/status` goes by the last report until the next is made.
+#[test]
+#[should_panic = "it says that it is downloading"]
+fn known_issue_a_complete_node_is_not_said_to_download_while_its_store_is_reopened() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    let mut phase_after = |event: fn(&Joiner) -> Event| {
+        joiner.handle(event(&joiner));
+        joiner.turn(&chain, |_| true);
+        joiner.engine.report().progress.phase
+    };
+    let closed = phase_after(|_| Event::Closed);
+    let opened = phase_after(|joiner| Event::Opened(Resume::of(joiner.store()).unwrap()));
+    assert_eq!(opened, Phase::Follow, "it is worse: the wrong phase outlasts the opening");
+    assert_ne!(closed, Phase::Download, "it says that it is downloading");
+}
+
 /// The only peer contradicts the first node of a heal, as it would if our copy of that were wrong.
 fn contradict_until_it_doubts(joiner: &mut Joiner, chain: &Chain) {
     let passes = |joiner: &Joiner| joiner.engine.report().progress.heal_passes;

@@ -193,10 +193,11 @@ fn old_large_blocks_cross_a_thin_link_about_once() {
 }
 
 #[test]
+#[should_panic = "old blocks came twice"]
 fn known_issue_so_do_those_that_released_peers_have_only_on_disk() {
     let tenths = [0, 1, 2].map(|seed| tenths_of_old_blocks_received(true, seed));
     assert!(tenths.iter().all(|tenths| *tenths < 70), "it has become worse: {tenths:?}");
-    assert!(tenths.iter().any(|tenths| *tenths >= 46), "it is fixed: {tenths:?}");
+    assert!(tenths.iter().all(|tenths| *tenths < 46), "old blocks came twice: {tenths:?}");
 }
 
 /// How many small blocks put the large ones before the newest 32, and before the window.

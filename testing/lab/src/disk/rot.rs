@@ -28,6 +28,10 @@ pub struct Flip {
 pub fn rot(folder: &Path, seed: u64) -> io::Result<Vec<Flip>> {
     // The store never reads its reserve, so a flip there would be wasted.
     let mut files = walk(folder)?;
+    // A file that is shared across file systems is a symbolic link.
+    for (path, metadata) in &mut files {
+        *metadata = fs::metadata(path)?;
+    }
     files.retain(|(path, metadata)| metadata.is_file() && !path.ends_with("reserve"));
     let total = files.iter().map(|(_, metadata)| metadata.len() as usize).sum();
 

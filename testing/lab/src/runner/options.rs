@@ -54,7 +54,7 @@ pub struct Setting {
     /// The folder for network.toml, nodes.json and the nodes' data [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     pub(super) dir: Option<PathBuf>,
-    /// Keep the first state here, and use it again; it must be on the file system of --dir
+    /// Keep the first state here, and use it again
     #[arg(long, value_name = "DIR", env = "LARKSPUR_LAB_CACHE")]
     pub(super) cache: Option<PathBuf>,
     /// The node's program [default: `larkspur` beside this one]

@@ -128,9 +128,9 @@ impl Operator {
         promise(4, are_conflicting(proof, chain) && is_second_chain, || {
             format!("it halts on {} and {}", name(first), name(second))
         })?;
-        let Some(store) = process.store().filter(|_| !process.has_writes()) else {
-            return Ok(false);
-        };
+        // A saved proof stands until the engine has compared the store's blocks with those that are given up.
+        let is_settled = !process.has_writes() && !process.is_opening_unheard();
+        let Some(store) = process.store().filter(|_| is_settled) else { return Ok(false) };
         // As the manual says, the base under a lost block is named only if the node halts again.
         let own = [store.lost_base(), store.base()];
         let own = Vec::from_iter(own.iter().flatten().map(TrustedHeader::hash));

@@ -220,6 +220,11 @@ impl Process {
         self.access.is_open().then_some(read)
     }
 
+    /// Whether the engine has yet to hear that the store was opened.
+    pub(crate) fn is_opening_unheard(&self) -> bool {
+        self.inbox.lock().iter().any(|event| matches!(event, Event::Opened(_)))
+    }
+
     pub(crate) fn has_writes(&self) -> bool {
         self.opening.as_ref().is_some_and(|opening| !opening.writes.is_empty())
     }

@@ -3,24 +3,31 @@
 use super::*;
 
 #[test]
+#[should_panic = "four networks have passed the limit"]
 fn known_issue_a_code_that_is_larger_than_the_limit_on_what_is_not_durable_keeps_within_it() {
-    let passes_the_limit = |nth: u64| {
-        let mut setup = Setup::draw(FIRST_WIDE_SEED + nth, &[]);
+    let passes_the_limit = |mut setup: Setup| {
         let with_a_code = setup.checkpoint_bytes;
         setup.checkpoint_bytes -= setup.shape.code_bytes as usize;
-        // Any change to the engine may shift a seed so that it keeps the limit.
         let Err(failure) = simulate(setup, false) else { return false };
         let (before, _) = failure.split_once(" bytes are not durable").expect(&failure);
         let bytes: usize = before.rsplit(' ').next().unwrap().parse().unwrap();
         assert!(bytes <= with_a_code, "it has become worse: {failure}");
         true
     };
+    let drawn = |nth| Setup::draw(FIRST_WIDE_SEED + nth, &[]);
+    // Its joiner has to download about nine codes that are larger than the limit.
+    let mut staged = Setup { faults: Vec::new(), calm: Duration::ZERO, ..small_sync() };
+    (staged.shape.contracts, staged.shape.code_bytes) = (1.0, 1_000_000);
+    staged.checkpoint_bytes += 1_000_000;
+    staged.peers[0].bytes_per_second = 10_000_000;
+    // Seed 23 has no first accounts, and meets the issue only by chance. It must keep the bound all the same.
+    let setups = [drawn(16), drawn(24), drawn(25), staged, drawn(23)];
     let passed = std::thread::scope(|scope| {
-        let runs = [16, 23, 24, 25].map(|nth| scope.spawn(move || passes_the_limit(nth)));
+        let runs = setups.map(|setup| scope.spawn(move || passes_the_limit(setup)));
         runs.map(|run| run.join().unwrap())
     });
-    println!("passed the limit: {passed:?}");
-    assert!(passed.contains(&true), "it is fixed");
+    assert_eq!(passed[..4], [true; 4], "it is fixed for some");
+    panic!("four networks have passed the limit");
 }
 
 #[test]

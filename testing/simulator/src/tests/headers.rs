@@ -54,3 +54,8 @@ fn a_node_goes_on_after_three_headers_for_one_number() {
         simulate(Setup::draw(FIRST_LONELY_SEED + seed, &[]), false).unwrap();
     }
 }
+
+#[test]
+fn a_halted_node_that_has_saved_its_proof_goes_on_once_its_block_is_given_up() {
+    simulate(Setup::draw(840_001_505, &[]), false).unwrap();
+}

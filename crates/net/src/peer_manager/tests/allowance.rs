@@ -144,6 +144,7 @@ fn a_subnet_that_keeps_breaking_off_replies_is_forgiven_only_the_first_few_until
 
 /// All addresses share the greetings that are forgiven, so a flood can use them up.
 #[test]
+#[should_panic = "the peer had to wait"]
 fn known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait() {
     let mut world = world();
     let mut greet = |key, address| {
@@ -160,6 +161,8 @@ fn known_issue_a_flood_of_connections_makes_a_peer_in_a_crash_loop_wait() {
         greet(1, 1 << 8)
     }));
     let first_refusal = starts.iter().position(|is_admitted| !is_admitted);
-    assert!(first_refusal.expect("it is fixed: the peer never waited") >= 30);
-    assert!(starts.windows(12).all(|three_seconds| three_seconds.contains(&true)));
+    assert!(first_refusal.is_none_or(|start| start >= 30), "it has become worse");
+    let waits_are_short = starts.windows(12).all(|three_seconds| three_seconds.contains(&true));
+    assert!(waits_are_short, "it has become worse");
+    assert_eq!(first_refusal, None, "the peer had to wait");
 }

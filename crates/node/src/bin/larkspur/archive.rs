@@ -6,10 +6,11 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Component, Path};
+use std::sync::Arc;
 
 use alloy_primitives::hex;
 use anyhow::{Context, Result, bail, ensure};
-use larkspur_store::LOCK_FILE;
+use larkspur_store::{Detached, LOCK_FILE};
 use ring::digest::{self, SHA256};
 use tar::{Archive, Builder, Header};
 
@@ -19,28 +20,26 @@ const SUMS: &str = "SHA256SUMS";
 /// Large enough that a disk or a pipe is kept busy.
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// Every file under a folder, open, with its path there. They can be read after the folder is removed.
-pub(crate) struct Files(Vec<(String, File)>);
+/// Every file of a backup, open, with its path there and its length. They can be read after the folder is removed.
+pub(crate) struct Files(Vec<(String, u64, Box<dyn Read>)>);
 
 impl Files {
-    pub(crate) fn open(dir: &Path) -> io::Result<Self> {
+    /// Those in the data folder `dir`, and those of its store, which are open in `state`.
+    pub(crate) fn open(dir: &Path, state: Arc<Detached>) -> Result<Self> {
         let mut files = Self(Vec::new());
-        files.add(dir, "")?;
-        files.0.sort_by(|(a, _), (b, _)| a.cmp(b));
-        Ok(files)
-    }
-
-    fn add(&mut self, dir: &Path, prefix: &str) -> io::Result<()> {
+        for file in state.into_files()? {
+            files.0.push((format!("state/{}", file.name), file.bytes, Box::new(file)));
+        }
         for entry in fs::read_dir(dir)? {
             let entry = entry?;
-            let name = format!("{prefix}{}", entry.file_name().display());
-            if entry.file_type()?.is_dir() {
-                self.add(&entry.path(), &format!("{name}/"))?;
-            } else if name != LOCK_FILE {
-                self.0.push((name, File::open(entry.path())?));
+            let name = entry.file_name().display().to_string();
+            if !entry.file_type()?.is_dir() && name != LOCK_FILE {
+                let file = File::open(entry.path())?;
+                files.0.push((name, file.metadata()?.len(), Box::new(file)));
             }
         }
-        Ok(())
+        files.0.sort_by(|(a, ..), (b, ..)| a.cmp(b));
+        Ok(files)
     }
 
     /// Writes the archive. Each file is closed once it is in there, which gives back the room of any that the node has deleted.
@@ -48,8 +47,7 @@ impl Files {
         let mut archive = Builder::new(io::BufWriter::with_capacity(BUFFER_BYTES, output));
         append(&mut archive, LABEL.0, LABEL.1.len() as u64, LABEL.1)?;
         let mut sums = String::new();
-        for (name, file) in self.0 {
-            let bytes = file.metadata()?.len();
+        for (name, bytes, file) in self.0 {
             let mut source = Summed::new(file.take(bytes));
             append(&mut archive, &name, bytes, &mut source)
                 .with_context(|| format!("at {name}"))?;

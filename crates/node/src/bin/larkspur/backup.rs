@@ -7,11 +7,12 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use larkspur::{DataDir, Forks, Voter, supervisor, sync_name};
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{LOCK_FILE, OsFileSystem, Store};
+use larkspur_store::{Detached, LOCK_FILE, Options, OsFileSystem, Store};
 
 use crate::archive::Files;
 use crate::extras;
@@ -58,8 +59,10 @@ fn stream(source: &Source) -> Result<()> {
         let head = copy(store, &from, &scratch.0, |_, _| Ok(())).with_context(|| {
             format!("cannot prepare the stream in {}", scratch.0.path().display())
         })?;
-        let files = Files::open(scratch.0.path())?;
-        let copy = Store::open_to_read(scratch.0.state())?;
+        let state = Detached::open(Arc::new(OsFileSystem), &scratch.0.state())?;
+        let files = Files::open(scratch.0.path(), state.clone())?;
+        let options = Options { read_only: true, ..Options::default() };
+        let copy = Store::open_on(state, scratch.0.state(), options)?;
         drop((scratch, lock));
         check_root(&copy, store).context("the state does not verify")?;
         Ok((files, head))

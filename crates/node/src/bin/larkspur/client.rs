@@ -1,13 +1,6 @@
 //! Finding a running node, and calling it.
-//!
-//! A node keeps a locked file in its data folder, with its HTTP address in the name. The file is empty,
-//! so that a node on a full disk can be found too. The lock ends with the process, so the file that
-//! is left never leads to another node that has since taken the port.
 
-use std::fs::{self, File};
-use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command, FromArgMatches};
 use larkspur::http::PinnedStatus;
-use larkspur::{ADDRESS_PREFIX, CallError, Report, RpcClient, units};
+use larkspur::{AddressFile, CallError, Report, RpcClient, units};
 use serde_json::Value;
 use ureq::Agent;
 
@@ -77,7 +70,7 @@ impl NodeChoice {
                 let Client(found) = Client::of_folder(datadir)?;
                 let name = datadir.display();
                 ensure!(
-                    found == reachable(addr),
+                    found == AddressFile::reachable(addr),
                     "the node in {name} is at {found}, and --http names {addr}; give only one of the two"
                 );
                 Ok(Client(found))
@@ -103,15 +96,9 @@ pub(crate) struct Client(pub SocketAddr);
 impl Client {
     /// The node that is running in `datadir`.
     pub(crate) fn of_folder(datadir: &Path) -> Result<Self> {
-        let absent = || anyhow!("no node is running in {}", datadir.display());
-        let context = || format!("cannot read {}", datadir.display());
-        let (path, addr) = match AddressFile::find(datadir) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(absent()),
-            found => found.with_context(context)?.ok_or_else(absent)?,
-        };
-        let file = File::open(path).with_context(context)?;
-        ensure!(file.try_lock_shared().is_err(), absent());
-        Ok(Self(addr))
+        let addr = AddressFile::read(datadir)
+            .with_context(|| format!("cannot read {}", datadir.display()))?;
+        addr.map(Self).ok_or_else(|| anyhow!("no node is running in {}", datadir.display()))
     }
 
     pub(crate) fn status(&self) -> Result<Answer> {
@@ -141,47 +128,5 @@ impl Client {
 
     fn no_answer(&self) -> String {
         format!("no Larkspur node answers at {} (name another with --datadir or --http)", self.0)
-    }
-}
-
-/// Where this machine reaches a node that listens on `addr`.
-fn reachable(mut addr: SocketAddr) -> SocketAddr {
-    match addr.ip() {
-        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => addr.set_ip(Ipv4Addr::LOCALHOST.into()),
-        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => addr.set_ip(Ipv6Addr::LOCALHOST.into()),
-        _ => {}
-    }
-    addr
-}
-
-/// A running node's address in its data folder, until this is dropped.
-pub(crate) struct AddressFile {
-    _locked: File,
-}
-
-impl AddressFile {
-    /// The caller must have the data folder to itself.
-    pub(crate) fn write(datadir: &Path, addr: SocketAddr) -> io::Result<Self> {
-        let path = datadir.join(format!("{ADDRESS_PREFIX}{}", reachable(addr)));
-        // A disk can be too full even for a new empty file, so the last run's file is renamed.
-        if let Some((old, _)) = Self::find(datadir)? {
-            fs::rename(old, &path)?;
-            // A copy of the folder by hard links would share the lock.
-            if path.metadata()?.nlink() > 1 {
-                fs::remove_file(&path)?;
-            }
-        }
-        // Another user who could open it could hold its lock.
-        let file = File::options().append(true).create(true).mode(0o600).open(path)?;
-        file.lock()?;
-        Ok(Self { _locked: file })
-    }
-
-    /// The file in `datadir`, locked or not, and the address in its name.
-    fn find(datadir: &Path) -> io::Result<Option<(PathBuf, SocketAddr)>> {
-        Ok(fs::read_dir(datadir)?.flatten().find_map(|entry| {
-            let addr = entry.file_name().to_str()?.strip_prefix(ADDRESS_PREFIX)?.parse().ok()?;
-            Some((entry.path(), addr))
-        }))
     }
 }

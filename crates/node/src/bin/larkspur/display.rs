@@ -87,6 +87,10 @@ impl Display {
         })
     }
 
+    pub(crate) fn has_bars(&self) -> bool {
+        self.has_bars
+    }
+
     pub(crate) fn show(&mut self, report: &Report) {
         if self.has_bars {
             self.screen.draw(Bars {

@@ -14,21 +14,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::{Node, StartError, abort_on_any_panic};
 use larkspur::http::{AllowList, Probes, Server, Starting};
-use larkspur::{Backend, DataDir, Monitor, Settings, units};
+use larkspur::{
+    AddressFile, Backend, DataDir, Monitor, Reason, Settings, units, until_next_second,
+};
 use larkspur_chain::Network;
 use larkspur_store::Error;
 use tracing::{info, warn};
 
-use crate::client::{AddressFile, DEFAULT_HTTP};
+use crate::client::DEFAULT_HTTP;
 use crate::display::{Display, Logging};
 use crate::reload::NetworkFile;
 use crate::signals::Signals;
 
-/// Often enough for the bars to look alive.
+/// Often enough for the bars to look alive. Once the node is synced there is no bar that moves.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
-
-/// Once the node is synced there is no bar that moves.
-const SYNCED_REDRAW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How often a node that is stuck looks at its network file.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -108,7 +107,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
 
     // The store's own lock goes whenever that is closed, as it is on a full disk.
     let datadir = DataDir::from(args.datadir);
-    let _lock = datadir.lock()?;
+    let _lock = datadir.lock_for_node()?;
     let mut display = Display::start(&args.logging)?;
     let (server, starting) =
         Server::start_without_node(listener, access, settings.memory_bytes, &probes)?;
@@ -166,21 +165,29 @@ impl Running {
         signals: &mut Signals,
     ) -> Option<Network> {
         let mut polled_at = Instant::now();
+        let mut reason = Reason::CatchingUp;
+        let mut shown_sample = None;
         while !signals.is_stopping() {
-            let report = self.monitor.report();
-            display.show(&report);
+            // Once the node is synced, the log needs a new report only after a new sample.
+            let sample = self.monitor.sampled_at();
+            if reason != Reason::Following || sample != shown_sample || display.has_bars() {
+                let report = self.monitor.report();
+                display.show(&report);
+                reason = report.status.reason;
+                shown_sample = sample;
+            }
             let mut network = None;
             if signals.take_reload() {
                 network = file.on_request(&self.network);
             } else if polled_at.elapsed() >= POLL_INTERVAL {
                 polled_at = Instant::now();
-                network = file.poll(&report.status.reason, &self.network);
+                network = file.poll(&reason, &self.network);
             }
             if network.is_some() {
                 return network;
             }
-            let is_synced = report.status.synced();
-            thread::park_timeout(if is_synced { SYNCED_REDRAW_INTERVAL } else { REDRAW_INTERVAL });
+            let is_synced = reason == Reason::Following;
+            thread::park_timeout(if is_synced { until_next_second() } else { REDRAW_INTERVAL });
         }
         None
     }

@@ -91,6 +91,8 @@ pub(super) fn start(
         window: network.retained_roots.into(),
         sources: sources.count(),
     };
+    // The network file may list other forks than at the last start.
+    shared.forks.save();
     let new_heads =
         eth_status::keep_current(sources.clone(), shared.forks.clone(), network, net.clone())?;
     // Reads wait while a head is being linked, and must not wait for the disk.
@@ -99,7 +101,7 @@ pub(super) fn start(
     let keep_saving = move || {
         while woken.recv().is_ok() {
             save_notes(&saver).ok();
-            saver.forks.save().ok();
+            saver.forks.save();
         }
     };
     thread::Builder::new().name("source-notes".into()).spawn(keep_saving)?;

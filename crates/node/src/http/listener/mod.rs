@@ -171,9 +171,11 @@ impl Listener {
         let table = Arc::new(Mutex::new(Table::new(self.max_buffered_bytes, self.descriptors)));
         let this = Arc::new(self);
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
+            let may_expire = table.lock().may_expire();
             tokio::select! {
-                _ = checks.tick() => table.lock().expire(Instant::now()),
+                _ = checks.tick(), if may_expire => table.lock().expire(Instant::now()),
                 accepted = tcp.accept() => match accepted {
                     Ok((stream, from)) => {
                         let client = Host::of(from.ip());

@@ -154,6 +154,11 @@ impl<S> Table<S> {
         }
     }
 
+    /// Whether [`expire`](Self::expire) can have anything to do before the next connection is opened.
+    pub(super) fn may_expire(&self) -> bool {
+        !self.entries.is_empty() || self.no_spare_memory.is_some()
+    }
+
     /// Adds a connection, and closes another if there is no room for it.
     pub(super) fn open(&mut self, now: Instant, client: Host, socket: S) -> ConnectionId {
         if self.used.http_connections >= MAX_CONNECTIONS {

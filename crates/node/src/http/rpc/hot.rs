@@ -150,6 +150,7 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic = "the lock was held with niceness"]
     async fn known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor()
     {
         let kept = Kept::new(1 << 20, |_| 0);
@@ -157,6 +158,6 @@ mod tests {
         let read = move || kept.get_or_read((), || Err(Error::Interrupted));
         let calls = Workers::new(evm::threads(1, 0), 1);
         let holder = calls.run(Host::of([127, 0, 0, 1].into()), read).await.unwrap().unwrap();
-        assert!(holder.0 >= 15, "the lock was held with niceness {}", holder.0);
+        assert!(holder.0 < 15, "the lock was held with niceness {}", holder.0);
     }
 }

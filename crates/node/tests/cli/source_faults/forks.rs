@@ -211,3 +211,37 @@ fn calls_go_on_once_the_operator_lists_a_postponement_or_deletes_the_file_that_t
         assert_eq!(blob_fee(&it)["result"], price(20));
     }
 }
+
+/// The answer of a backup of the node, which is pinned without a source.
+fn pinned_blob_fee(it: &Sourced) -> Value {
+    it.place.output("backup --datadir data --to backup");
+    let line = format!("pin backup --root {} --http 127.0.0.1:0 --evm-fork osaka", it.root);
+    it.place.pin(&line).call("eth_call", json!([{ "data": BLOB_FEE }]))
+}
+
+#[test]
+fn a_backup_is_refused_while_the_node_knows_of_a_fork_that_it_cannot_save() {
+    let (old, new) = ((0, FRACTION), cheaper_blobs());
+    let it = node_with(&[old], config(&[old]));
+    reach_with_backend(&it, 0xa3, config(&[old]));
+    // The file can be neither written over nor replaced.
+    let (file, draft) = ("data/forks.larkspur-seen", "data/forks.larkspur-seen.larkspur-draft");
+    it.node.wait_until("the file", |_| it.place.path(file).exists());
+    std::fs::create_dir(it.place.path(draft)).unwrap();
+    std::fs::remove_file(it.place.path(file)).unwrap();
+    reach_with_backend(&it, 0xa4, config(&[new]));
+    assert_eq!(blob_fee(&it)["error"]["code"], -32004);
+    it.place.refuses("backup --datadir data --to backup", 1, &["forks.larkspur-seen"]);
+    assert!(!it.place.path("backup/state").exists());
+
+    std::fs::remove_dir(it.place.path(draft)).unwrap();
+    it.node.wait_until("the file", |_| it.place.path(file).exists());
+    assert_eq!(pinned_blob_fee(&it)["error"]["code"], -32004);
+}
+
+#[test]
+fn a_backup_has_the_network_files_forks_though_no_source_has_described_any() {
+    let it = node_with(&[(0, FRACTION)], json!({ "error": { "code": -32601 } }));
+    assert_eq!(blob_fee(&it)["result"], price(20));
+    assert_eq!(pinned_blob_fee(&it)["result"], price(20));
+}

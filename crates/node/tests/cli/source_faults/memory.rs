@@ -91,6 +91,9 @@ fn one_clients_calls_take_no_more_than_half_as_much_again() {
 
 /// The setting has an eighth for calls and answers.
 #[test]
+#[should_panic = "a call has passed its share"]
 fn known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it() {
-    assert!((MEMORY_MIB / 8..MEMORY_MIB / 2).contains(&growth_by_heavy_calls(1)));
+    let growth_mib = growth_by_heavy_calls(1);
+    assert!(growth_mib < MEMORY_MIB / 2, "it has become worse: {growth_mib} MiB");
+    assert!(growth_mib < MEMORY_MIB / 8, "a call has passed its share: {growth_mib} MiB");
 }

@@ -110,6 +110,7 @@ fn a_call_under_a_much_lower_number_does_not_fetch_the_headers_between() {
 
 /// Here the source makes each take its 5 s. A busy thread on the node's core does so too.
 #[test]
+#[should_panic = "a queued call got HTTP 408"]
 fn known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408() {
     let (it, model) = joined();
     serve(&it, &model, |_, _| std::thread::sleep(Duration::from_secs(6)));
@@ -129,6 +130,7 @@ fn known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408() {
         let mut status = [0; 12];
         stream.read_exact(&mut status).is_ok() && status.ends_with(b"408")
     };
-    assert!(Vec::from_iter((0..40).map(send)).iter().any(has_timed_out));
-    assert_eq!(it.balance_at("latest")["result"], "0x64");
+    let has_any = Vec::from_iter((0..40).map(send)).iter().any(has_timed_out);
+    assert_eq!(it.balance_at("latest")["result"], "0x64", "it has become worse");
+    assert!(!has_any, "a queued call got HTTP 408");
 }

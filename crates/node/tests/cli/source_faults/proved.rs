@@ -318,6 +318,31 @@ fn a_head_whose_chain_no_block_shows_is_taken_only_from_a_trusted_source() {
 }
 
 #[test]
+fn a_call_at_the_head_shows_the_chain_where_no_block_does() {
+    let id = |id| json!({ "result": B256::with_last_byte(id) });
+    let refusal = json!({ "error": { "code": -32000, "message": "header for hash not found" } });
+    for (oldest, reply, refused_with) in [
+        (0, id(7), None),
+        (2, id(7), None),
+        (0, id(8), Some("on chain 8")),
+        (2, id(8), Some("on chain 8")),
+        (0, refusal.clone(), Some("genesis")),
+        (2, refusal, Some(FLAG)),
+    ] {
+        let (place, source) = (Place::new(), Source::start());
+        place.write("network.toml", NETWORK);
+        source.add(&Vec::from_iter((oldest..4).map(|it| (0xa0 + it, 0x9f + it, B256::ZERO))));
+        source.reply_to("eth_call", reply);
+        let node = place.start(&format!("{RUN} --root-source {}", source.url));
+        let status = node.wait_until("a head or its refusal", |it| {
+            let reason = it["reason"].to_string();
+            !it["head"].is_null() || refused_with.is_some_and(|words| reason.contains(words))
+        });
+        assert_eq!(status["head"].is_null(), refused_with.is_some(), "{oldest}: {status}");
+    }
+}
+
+#[test]
 fn a_source_that_limits_the_addresses_of_a_filter_costs_no_log() {
     for flags in ["", FLAG] {
         let proved = Proved::start(1, flags);

@@ -16,7 +16,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[test]
 fn a_node_that_gains_on_the_chain_after_a_pause_asks_no_faster_than_it_polls() {
-    crate::harness::wait_until("a run that is judged past its first head", || judged_gaps() > 32);
+    // The gateway's tests play the same in virtual time, and judge every gap.
+    crate::harness::assert_in_time_twice("a call before the second head", || judged_gaps() > 32);
 }
 
 /// Has a node catch up, and returns how many gaps between its calls could be judged.

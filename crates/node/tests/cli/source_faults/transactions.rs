@@ -111,7 +111,7 @@ fn a_receipt_is_given_if_its_block_comes_while_the_source_is_being_asked() {
 #[test]
 fn a_sender_hears_of_a_transaction_that_is_mined_at_once_when_the_node_has_its_block() {
     // On a busy machine the block may take longer than a call waits, and then a try shows nothing.
-    crate::harness::wait_until("an answer before the wait is over", send_is_answered_in_time);
+    crate::harness::assert_in_time_twice("the answer", send_is_answered_in_time);
 }
 
 /// The transaction is in the third of three new blocks.
@@ -139,6 +139,7 @@ fn send_is_answered_in_time() -> bool {
 /// These are the calls of ethers' `waitForTransaction`. It counts confirmations by the first number, and then waits
 /// for a block after the second.
 #[test]
+#[should_panic = "ethers waits for another block"]
 fn known_issue_ethers_misses_a_block_that_comes_between_its_first_calls() {
     let it = Sourced::start();
     it.reach_block(header(0xa2, it.root));
@@ -146,6 +147,8 @@ fn known_issue_ethers_misses_a_block_that_comes_between_its_first_calls() {
     assert_eq!(number(), "0x2");
     it.reach_block(header(0xa3, it.root));
     it.source.reply_to("eth_getTransactionReceipt", json!({ "result": receipt(0xa3) }));
-    assert_eq!(receipt_at(&it, 0xa3), Some(receipt(0xa3)));
-    assert_eq!(number(), "0x3");
+    assert_eq!(receipt_at(&it, 0xa3), Some(receipt(0xa3)), "it has become worse");
+    let second = number();
+    assert!(second == "0x2" || second == "0x3", "it has become worse: {second}");
+    assert_eq!(second, "0x2", "ethers waits for another block");
 }

@@ -1,5 +1,6 @@
 //! Turning a file's bytes into entries, as the bytes are written. It holds one stripe in memory.
 
+use super::growing::Growing;
 use super::stripe::Heading;
 use crate::files::Part;
 
@@ -8,13 +9,19 @@ pub(super) struct Encoder {
     heading: Heading,
     /// That stripe's bytes come first.
     buffer: Vec<u8>,
+    growing: Growing,
     /// The entries of earlier stripes that have not been taken.
     entries: Vec<u8>,
 }
 
 impl Encoder {
     pub(super) fn new(sector_bytes: usize) -> Self {
-        Self { heading: Heading::first(sector_bytes), buffer: Vec::new(), entries: Vec::new() }
+        Self {
+            heading: Heading::first(sector_bytes),
+            buffer: Vec::new(),
+            growing: Growing::default(),
+            entries: Vec::new(),
+        }
     }
 
     /// Takes the memory for a whole stripe at once, so that no later write needs any for it.
@@ -42,6 +49,7 @@ impl Encoder {
                 self.heading.put_entry(&self.buffer, &mut self.entries);
                 self.heading.stripe += 1;
                 self.heading.len = 0;
+                self.growing = Growing::default();
             }
             let start = self.heading.len;
             let end = stripe_bytes.min(start + len - done);
@@ -65,10 +73,10 @@ impl Encoder {
     }
 
     /// The entry of the stripe that is being filled, as it is now.
-    pub(super) fn open_entry(&self, is_last: bool) -> Vec<u8> {
+    pub(super) fn open_entry(&mut self, is_last: bool) -> Vec<u8> {
         let mut entry = Vec::new();
         let heading = Heading { is_last, ..self.heading };
-        heading.put_entry(&self.buffer[..heading.len], &mut entry);
+        self.growing.put_entry(&heading, &self.buffer[..heading.len], &mut entry);
         entry
     }
 }

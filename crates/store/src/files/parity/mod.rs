@@ -11,6 +11,7 @@
 //! - On a full disk a write goes ahead without its parity, since compaction has to write before it frees any room.
 
 mod encoder;
+mod growing;
 mod mend;
 mod mirror;
 mod names;

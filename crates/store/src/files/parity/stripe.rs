@@ -14,9 +14,9 @@ use crate::files::{HEADER_BYTES, SECTOR_BYTES};
 
 /// With its checksums, a full stripe's entry then takes 1.7% of the stripe.
 const COLUMN_SECTORS: usize = 128;
-const PARITY_SECTORS: usize = 2;
+pub(super) const PARITY_SECTORS: usize = 2;
 
-/// More columns would mend longer runs. But each sync encodes the file's last stripe again, and writes its entry.
+/// More columns would mend longer runs. But each sync writes the entry of the file's last stripe again.
 const MAX_COLUMNS: usize = 4;
 
 /// A sector's checksum only has to point at the bad sector. The reader's own check decides what is sound.
@@ -99,7 +99,7 @@ impl Heading {
         self.len.div_ceil(self.sector_bytes)
     }
 
-    fn columns(&self) -> usize {
+    pub(super) fn columns(&self) -> usize {
         self.sectors().div_ceil(COLUMN_SECTORS)
     }
 
@@ -119,20 +119,14 @@ impl Heading {
 
     /// Appends to `out` the entry of the stripe that has `bytes`.
     pub(super) fn put_entry(&self, bytes: &[u8], out: &mut Vec<u8>) {
-        let start = out.len();
-        out.extend(self.label);
-        for word in [self.sector_bytes, self.stripe as usize, self.len, self.is_last.into()] {
-            out.extend((word as u32).to_le_bytes());
-        }
         let sectors = Vec::from_iter(bytes.chunks(self.sector_bytes));
-        for sector in &sectors {
-            out.extend(checksum(sector));
-        }
-        out.resize(start + self.parity_offset(self.columns()), 0);
+        let checksums = Vec::from_iter(sectors.iter().copied().flat_map(checksum));
+        let column_bytes = PARITY_SECTORS * self.part_bytes();
+        let mut all_parity = vec![0; self.columns() * column_bytes];
         let mut encoder = ReedSolomonEncoder::new(1, PARITY_SECTORS, 2).expect(SUPPORTED);
         for column in 0..self.columns() {
             let parts = Vec::from_iter(self.column(column).map(|it| self.padded(sectors[it])));
-            let parity = &mut out[start + self.parity_offset(column)..];
+            let parity = &mut all_parity[column * column_bytes..];
             for first in (0..self.part_bytes()).step_by(SLICE_BYTES) {
                 let slice = first..self.part_bytes().min(first + SLICE_BYTES);
                 encoder.reset(parts.len(), PARITY_SECTORS, slice.len()).expect(SUPPORTED);
@@ -147,6 +141,19 @@ impl Heading {
                 }
             }
         }
+        self.put_parts(&checksums, &all_parity, out);
+    }
+
+    /// The same, from the `checksums` of its sectors and the `parity` of its columns.
+    pub(super) fn put_parts(&self, checksums: &[u8], parity: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.reserve(self.entry_bytes());
+        out.extend(self.label);
+        for word in [self.sector_bytes, self.stripe as usize, self.len, self.is_last.into()] {
+            out.extend((word as u32).to_le_bytes());
+        }
+        out.extend(checksums);
+        out.extend(parity);
         out.extend(XxHash3_64::oneshot(&out[start..]).to_le_bytes());
     }
 
@@ -159,7 +166,7 @@ impl Heading {
     }
 }
 
-fn checksum(sector: &[u8]) -> [u8; SUM_BYTES] {
+pub(super) fn checksum(sector: &[u8]) -> [u8; SUM_BYTES] {
     (XxHash3_64::oneshot(sector) as u32).to_le_bytes()
 }
 

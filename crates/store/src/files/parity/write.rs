@@ -61,7 +61,8 @@ impl NewParity {
 
     /// Makes it durable, and returns false if the disk had no room for it.
     pub(crate) fn finish(&mut self) -> Result<bool> {
-        self.append(&self.encoder.open_entry(true))?;
+        let entry = self.encoder.open_entry(true);
+        self.append(&entry)?;
         self.unless_full(|file| file.sync())?;
         Ok(self.file.is_some())
     }

@@ -25,7 +25,7 @@ use crate::files::{
 use crate::index::{Index, Version};
 use crate::meta::{Commit, Meta};
 use crate::write::changes::Changes;
-use crate::{Options, Result};
+use crate::{Options, Position, Result};
 
 /// A file has a 32nd of the slack, and at most this, or else one record. So few roots go with each.
 const FILE_DIVISOR: u64 = 32;
@@ -37,6 +37,7 @@ pub(crate) struct UndoLog {
     /// What each file begins with.
     identity: Header,
     file_bytes: u64,
+    retained_roots: u64,
     /// Oldest first.
     files: VecDeque<UndoFile>,
     /// The last of them, while it takes records.
@@ -47,6 +48,8 @@ pub(crate) struct UndoLog {
     pivot_view: Option<(u64, Version)>,
     /// What these files and those of the log of pages may take together.
     limit_bytes: u64,
+    /// Versions before this one may not be restored, since a record after them is missing.
+    first_version: Version,
 }
 
 struct UndoFile {
@@ -73,16 +76,23 @@ impl UndoLog {
             folder: log.folder().clone(),
             identity: log.header(LogPosition::default()),
             file_bytes: (options.slack_bytes / FILE_DIVISOR).min(MAX_FILE_BYTES),
+            retained_roots: options.retained_roots.into(),
             files: VecDeque::new(),
             head: None,
             roots: VecDeque::new(),
             pivot_view: None,
             limit_bytes: 0,
+            first_version: 0,
         }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).sum()
+    }
+
+    /// Whether it has the records of all writes since `version`, which can still be read.
+    pub(crate) fn reaches(&self, version: Version) -> bool {
+        self.first_version <= version
     }
 
     /// Lets it take what the log of pages leaves of `limit_bytes`. That has `log_bytes` now.
@@ -113,7 +123,9 @@ impl UndoLog {
         if self.files.len() == 1 {
             self.head = None;
         }
-        self.files.pop_front().map(|file| file.bytes)
+        let removed = self.files.pop_front()?;
+        self.first_version = self.first_version.max(removed.last_version);
+        Some(removed.bytes)
     }
 
     /// Keeps what it takes to undo `write`, if a root or a view from before it is among the versions from `oldest` on.
@@ -124,10 +136,27 @@ impl UndoLog {
         oldest: Version,
         log_bytes: u64,
     ) {
+        self.try_to_append(index, write, oldest, log_bytes);
+        let version = index.version() + 1;
+        if self.head.is_none() || self.files.back().is_none_or(|it| it.last_version != version) {
+            self.first_version = version;
+        }
+    }
+
+    fn try_to_append(
+        &mut self,
+        index: &Index,
+        write: LoggedWrite<'_>,
+        oldest: Version,
+        log_bytes: u64,
+    ) {
         let LoggedWrite { changes, start, before, commit } = write;
         let head = before.position.head();
         if let Some(head) = head {
             self.note_root(head.number, index.version());
+        }
+        if self.waits_for_verdict(&before.position, &commit.meta.position, oldest) {
+            return;
         }
         while self.roots.pop_front_if(|(_, version)| *version < oldest).is_some() {}
         // The records do not say which storage is hidden.
@@ -170,6 +199,18 @@ impl UndoLog {
             self.head = None;
             self.clear();
         }
+    }
+
+    /// Whether the files stay as they are over a write from `before` to `after`, which is a replay's on trial or its
+    /// rollback. A wrong replay needs them all. A right one needs no record unless the held roots outlast it.
+    fn waits_for_verdict(&self, before: &Position, after: &Position, oldest: Version) -> bool {
+        if !after.is_on_trial() {
+            return before.is_on_trial() && after.is_returning();
+        }
+        let has_dropped_roots =
+            before.is_on_trial() && self.roots.front().is_none_or(|(_, version)| *version < oldest);
+        let window_start = after.progress().highest_target.saturating_sub(self.retained_roots);
+        has_dropped_roots || after.base().is_some_and(|base| base.number < window_start)
     }
 
     /// Notes that a download keeps `version` readable, as its tree at `pivot`.

@@ -49,10 +49,10 @@ impl Syncer {
             match self.replay(next, context) {
                 Some(Replay::Reserve(bytes)) => return self.commit(Change::Reserve(bytes), now),
                 Some(Replay::Gather) => return self.snap.cancel(),
-                Some(Replay::Apply(all)) => {
+                Some(Replay::Apply(all, check)) => {
                     let (last, _) = all[all.len() - 1].clone();
                     let is_after_absence = *is_after_absence;
-                    blocks = Some((Change::Replay { blocks: all, is_after_absence }, last));
+                    blocks = Some((Change::Replay { blocks: all, check, is_after_absence }, last));
                 }
                 None => {}
             }
@@ -198,6 +198,11 @@ impl Syncer {
         // Only a block that is applied by itself can be confirmed again.
         if self.is_complete() && blocks.first()?.0.number <= chain.confirmed_number() {
             blocks.truncate(1);
+        }
+        // A join ends with blocks that have been read ahead. One more in their write would have all pages read again.
+        let read = self.reading.count_from(blocks.first()?.0.number);
+        if self.is_complete() && read > 0 {
+            blocks.truncate(read as usize);
         }
         let (last, _) = blocks.last()?.clone();
         let is_after_absence = !self.readiness.is_ready() || !self.follower.has_caught_up();

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
+use larkspur_store::RootCheck;
 
 use super::{Context, Syncer};
 use crate::phase::patience::{FAIR_RATE, SHORT_PATIENCE};
@@ -20,7 +21,7 @@ pub(super) enum Replay {
     Reserve(usize),
     /// It waits for more blocks, or for those that have come to be saved.
     Gather,
-    Apply(Vec<(TrustedHeader, Bytes)>),
+    Apply(Vec<(TrustedHeader, Bytes)>, RootCheck),
 }
 
 /// For how long more blocks may be waited for.
@@ -70,7 +71,9 @@ impl Syncer {
     ) -> Option<Replay> {
         let Context { chain, peers, now, .. } = context;
         if !self.is_complete() {
-            return self.rest_of_replay(context).map(Replay::Apply);
+            return self
+                .rest_of_replay(context)
+                .map(|blocks| Replay::Apply(blocks, RootCheck::Late));
         }
         let missed_bytes = self.missed_bytes(next, context);
         let room_bytes = self.held.replay_room_bytes.unwrap_or(0);
@@ -88,7 +91,7 @@ impl Syncer {
         }
         // Blocks that are fresh now will be stale by its end. So it takes all.
         let mut blocks = self.follower.next_blocks(chain, usize::MAX, |_| true)?;
-        // The validators may yet replace the last, and a replay cannot take it back.
+        // The validators may yet replace the last.
         let (last, _) = blocks.pop()?;
         let bytes = blocks.iter().map(|(_, block)| block.len()).sum();
         let may_skip = !self.readiness.is_ready() || self.may_skip(context)(&next[0].0);
@@ -96,10 +99,13 @@ impl Syncer {
             return None;
         }
         // After a crash it can go on only with all of its blocks.
-        if last.number >= self.waiting_blocks.saved_before() && self.gathering.wait(now) {
+        let are_saved = last.number < self.waiting_blocks.saved_before();
+        if !are_saved && self.gathering.wait(now) {
             return Some(Replay::Gather);
         }
-        Some(Replay::Apply(blocks))
+        // A node that is ready serves its held roots, which it could not do over a trial and its rollback.
+        let may_roll_back = are_saved && !self.readiness.is_ready();
+        Some(Replay::Apply(blocks, if may_roll_back { RootCheck::Late } else { RootCheck::First }))
     }
 
     /// About the size of the blocks that are missed, by that of the `next`, or zero if they are not worth a replay.
@@ -119,8 +125,9 @@ impl Syncer {
         if may_replay && self.is_worth_a_replay(bytes) { bytes } else { 0 }
     }
 
+    /// A node that is ready makes two passes in a replay. One write compares its root first too, and needs one pass.
     fn is_worth_a_replay(&self, block_bytes: usize) -> bool {
-        block_bytes > LEAST_BYTES.min(self.merged_bytes)
+        block_bytes > self.merged_bytes || (block_bytes > LEAST_BYTES && !self.readiness.is_ready())
     }
 
     /// The blocks of a replay that an earlier opening has begun, if they are all here.

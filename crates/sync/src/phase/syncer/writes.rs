@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Applied, ChainNotes};
+use larkspur_store::{Applied, ChainNotes, Position};
 
 use super::{Context, Mode, Syncer};
 use crate::chain::Headers;
@@ -135,9 +135,13 @@ impl Syncer {
                     tracing::warn!(
                         "a signed block does not give its header's root; healing instead"
                     );
-                    self.follower.on_bad_block(&tip);
+                    self.follower.on_bad_block(tip.number);
                 }
-                self.on_complete();
+                if matches!(self.held.position, Position::Returning(_)) {
+                    self.mode = Mode::RollingBack;
+                } else {
+                    self.on_complete();
+                }
             }
             Applied::NoRoom => {
                 self.backlog.end_write(true);

@@ -178,13 +178,23 @@ fn assert_goes_back_alone(mut network: Network, dropped: usize) {
 #[test]
 #[should_panic = "reads have stopped"]
 fn known_issue_reads_go_back_to_the_common_ancestor_on_a_chain_without_lists() {
-    let mut network = Network::following(1);
-    network.has_lists = false;
-    for _ in 0..5 {
-        network.mine();
-        network.reach(|_| true);
-    }
-    assert_goes_back_alone(network, 3);
+    let without_lists = || {
+        let mut network = Network::following(1);
+        network.has_lists = false;
+        for _ in 0..5 {
+            network.mine();
+            network.reach(|_| true);
+        }
+        network
+    };
+    // No read is of the abandoned branch, and reads go on once the node has healed.
+    let mut network = without_lists();
+    let ancestor = network.fork(3, 4);
+    (0..3).for_each(|_| network.turn(|_| false));
+    assert!(network.node.synced_at().is_none_or(|it| it == ancestor), "it has become worse");
+    network.node.deliver_withheld();
+    network.reach(|_| true);
+    assert_goes_back_alone(without_lists(), 3);
 }
 
 #[test]

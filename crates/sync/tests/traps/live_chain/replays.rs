@@ -1,6 +1,9 @@
 //! A node whose store is not in the page cache gathers the blocks that it has missed, and applies them in one pass.
 
+use alloy_primitives::B256;
+use larkspur_chain::{AccountChange, Block, Header};
 use larkspur_simfs::{SimFs, Survives};
+use larkspur_sync::Phase;
 use larkspur_wire::{Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -70,6 +73,26 @@ fn only_a_cold_store_gathers_missed_blocks_and_it_then_gives_their_room_back() {
 }
 
 #[test]
+fn a_node_that_has_been_ready_gathers_no_blocks_that_one_write_can_apply() {
+    for (block_cache_bytes, gathers) in [(1 << 20, true), (100 << 20, false)] {
+        let (mut live, _) = returning(SimFs::cold());
+        live.joiner.config.block_cache_bytes = block_cache_bytes;
+        live.joiner.crash();
+        live.connect(0, honest());
+        live.run(5, is_synced).unwrap();
+        live.wait(2);
+        live.disconnect_all();
+        live.wait(MISSED);
+        live.connect(0, honest());
+        let has_reserved = |joiner: &Joiner| joiner.store().replay_bytes() > 0;
+        live.run(5, |joiner| has_reserved(joiner) || is_synced(joiner)).unwrap();
+        assert_eq!(has_reserved(&live.joiner), gathers);
+        live.run(5, is_synced).unwrap();
+        assert_is_right(&live);
+    }
+}
+
+#[test]
 fn no_more_blocks_are_gathered_than_a_crash_may_cost_until_they_are_saved() {
     let (mut live, number) = returning(SimFs::cold());
     live.connect(0, honest());
@@ -97,7 +120,7 @@ fn blocks_that_have_been_gathered_are_not_fetched_again_after_a_crash() {
 }
 
 #[test]
-fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
+fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer_and_is_not_called_a_download() {
     let (mut live, number) = returning(SimFs::cold());
     live.joiner.options.write_bytes = 100_000;
     live.joiner.crash();
@@ -114,9 +137,68 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer() {
     live.disconnect_all();
     live.joiner.disk = halfway.clone();
     live.joiner.restart(|_| halfway.open_store(options).unwrap());
+    live.joiner.disk_stalled = true;
+    for _ in 0..20 {
+        live.turn();
+        assert_eq!(live.joiner.engine.report().progress.phase, Phase::Follow);
+    }
+    live.joiner.disk_stalled = false;
     live.run(1, |joiner| joiner.store().head().is_some()).unwrap();
     assert!(live.joiner.store().head().unwrap().number > number + 10);
     assert_is_right(&live);
+}
+
+/// Has the validators sign, as block `number`, one with an account that no root has, and the chain's later blocks on top of that.
+fn sign_wrong_block(chain: &mut Chain, number: usize) {
+    let mut block = Block::decode(&chain.blocks[number]).unwrap();
+    block
+        .accounts
+        .push(AccountChange { key: B256::repeat_byte(0xff), ..block.accounts[0].clone() });
+    chain.blocks[number] = block.encode();
+    for at in number..chain.headers.len() {
+        let header = Header { parent: chain.headers[at - 1].hash(), ..*chain.headers[at] };
+        chain.headers[at] = chain.sign(header.with_block(&chain.blocks[at]));
+    }
+}
+
+#[test]
+fn a_wrong_block_with_a_signed_child_costs_a_node_that_replays_it_no_held_root() {
+    for is_restarted in [true, false] {
+        let (mut live, _) = returning(SimFs::cold());
+        live.connect(0, honest());
+        live.run(5, is_synced).unwrap();
+        live.wait(4);
+        live.disconnect_all();
+        live.wait(MISSED);
+        if is_restarted {
+            live.joiner.stop_and_start();
+        } else {
+            // A node that has been ready skips no root of the window.
+            live.wait(WINDOW as u32);
+        }
+        let number = live.joiner.store().base().unwrap().number;
+        let held = live.joiner.store().reader().held();
+        assert!(held.len() > 3);
+        sign_wrong_block(&mut live.chain, number as usize + 5);
+
+        // A peer without state lets no heal begin.
+        live.connect(0, Box::new(|head| (None, Some(0..=head))));
+        let disk = live.joiner.disk.clone();
+        let ((), moments) = disk.record(|| live.wait(3));
+        assert!(live.blocks_delivered().contains(&(number + 10)));
+        assert_eq!(live.joiner.store().head().as_ref(), held.last(), "{is_restarted}");
+        assert_eq!(live.joiner.store().reader().held(), held);
+        let has_written = |moment: &SimFs| {
+            let store = moment.copy().open_store(live.joiner.options.clone()).unwrap();
+            store.position().progress().replayed.is_some()
+        };
+        assert_eq!(moments.iter().any(has_written), is_restarted);
+
+        live.connect(1, honest());
+        live.run(10, is_synced).unwrap();
+        assert!(live.joiner.answered.iter().any(Exchange::is_nodes));
+        assert_is_right(&live);
+    }
 }
 
 #[test]

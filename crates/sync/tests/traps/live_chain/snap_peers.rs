@@ -133,9 +133,16 @@ fn a_snap_peer_that_serves_a_little_of_each_pivot_late_cannot_have_every_pivot_w
 
 /// The times are virtual.
 #[test]
+#[should_panic = "the late peer has doubled the time"]
 fn known_issue_that_peer_does_not_double_the_time_of_a_join() {
     let alone = join_beside_a_snap_peer(None).unwrap();
     let teased = join_beside_a_snap_peer(Some(tease)).unwrap();
-    assert!(teased < SECOND * 235, "it has become worse: {teased:?} against {alone:?}");
-    assert!(teased > alone * 2, "it is fixed: {teased:?} against {alone:?}");
+    assert!(
+        teased < (alone * 6).min(SECOND * 235),
+        "it has become worse: {teased:?} against {alone:?}"
+    );
+    assert!(
+        teased <= alone * 2,
+        "the late peer has doubled the time: {teased:?} against {alone:?}"
+    );
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use alloy_primitives::B256;
 use larkspur_simfs::{Holds, SectorHarm, StoreFile};
+use larkspur_sync::Reputation;
 use larkspur_trie::{Outline, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::rngs::StdRng;
@@ -218,6 +219,15 @@ fn two_nodes_that_could_not_mend_each_other_are_each_mended_by_their_own_parity(
 fn known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots()
  {
     let (chain, mut group) = a_block_of_slots_apart(0x33, Chain::delete_slot);
+    // While they are stuck, neither claims a root or calls the other a liar.
+    group.run(&chain, |nodes| {
+        let is_wrong = |node: &Joiner| {
+            node.has_judged(Reputation::Liar)
+                || (node.store().head().is_none() && node.synced_at().is_some())
+        };
+        assert!(!nodes.iter().any(is_wrong), "it has become worse");
+        nodes.iter().any(|node| node.store().head().is_some())
+    });
     group.finish(&chain);
 }
 

@@ -56,6 +56,24 @@ fn such_a_block_is_shown_to_no_peer_and_is_kept_once_it_has_been_confirmed() {
     assert_eq!(submit_and_wait(&mut joiner, &chain, &draft), Ok(()));
 }
 
+/// The validators have signed block 1 twice. The node cannot tell a peer that was handed the draft from one that has
+/// heard it from the network.
+#[test]
+#[should_panic = "the draft was confirmed"]
+fn known_issue_a_draft_is_not_confirmed_for_an_empty_peer_that_shows_its_header() {
+    let (mut joiner, chain, draft) = after_a_draft();
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &EMPTY);
+    joiner.gossip(6, &Gossip::Headers(vec![draft.signed().clone()]));
+    if submit_and_wait(&mut joiner, &chain, &draft).is_err() {
+        return;
+    }
+    // The node stands by its answer, and halts when it meets the other chain.
+    meet(&mut joiner, &chain, &chain.headers[2]);
+    crate::going_back::assert_halts_at(&mut joiner, &chain, &draft);
+    panic!("the draft was confirmed");
+}
+
 #[test]
 fn such_a_block_is_not_held_up_by_a_header_that_a_peer_has_refused() {
     let (mut joiner, chain, draft) = after_a_draft();

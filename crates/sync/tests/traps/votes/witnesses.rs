@@ -349,12 +349,30 @@ fn a_second_block_below_a_saved_handover_is_refused_for_that_whatever_the_operat
 }
 
 #[test]
+#[should_panic = "a stop would not wait"]
 fn known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete() {
     let (mut joiner, chain) = back_at_block_1(0);
     joiner.connect_quietly(5);
-    for (offer, waits) in [(EMPTY, false), (COMPLETE, true)] {
+    let [before, after] = [EMPTY, COMPLETE].map(|offer| {
         joiner.gossip(5, &offer);
         joiner.turn(&chain, |_| false);
-        assert_eq!(joiner.engine.unshared_block().is_some(), waits);
-    }
+        joiner.engine.unshared_block().is_some()
+    });
+    assert!(after, "it has become worse");
+    assert!(before, "a stop would not wait");
+}
+
+/// The witness is up, but a large code on the same connection holds its answer back for 6 s.
+#[test]
+#[should_panic = "the first submission was refused"]
+fn known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    let first = submit_and_wait(&mut joiner, &chain, &chain.headers[2]);
+    let is_written = joiner.store().head().as_ref() == Some(&chain.headers[2]);
+    assert_eq!(is_written, first.is_ok(), "it has become worse");
+    joiner.withheld.retain_mut(|exchange| exchange.show_header(&chain.headers[..2]));
+    joiner.deliver_withheld();
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()), "it has become worse");
+    assert_eq!(first, Ok(()), "the first submission was refused");
 }

@@ -40,7 +40,7 @@ pub(super) fn at(
         && let Some(answer) = source.gateway().with_source(None, Description::ask_forks)
     {
         match answer {
-            Ok(answer) => drop(forks.list.lock().describe(&answer.config, chain_id)),
+            Ok(answer) => drop(forks.describe(&answer.config, chain_id)),
             Err(failure) => return rules().map_err(|_| failure.into()),
         }
     }
