@@ -35,7 +35,7 @@ spec:
         fsGroupChangePolicy: OnRootMismatch
       containers:
         - name: larkspur
-          image: registry.example.org/larkspur:0.4.0
+          image: registry.example.org/larkspur:0.5.0
           # Any pod can then call it. Add the names that clients use for it to --http-host.
           args: [run, --http=0.0.0.0:8545, --http-host=larkspur, --memory=1GiB, --log-json]
           ports:

@@ -12,7 +12,7 @@ use crate::{Error, Result};
 
 /// The format of the files that are written. It goes up with every change that an older version would misread.
 /// That version refuses a folder if any header in it is of a later format, and an opening renews the mark first.
-pub const FORMAT: u64 = 13;
+pub const FORMAT: u64 = 14;
 
 /// The oldest that is read. A file of the log keeps its format for life, since a backup may share it.
 pub(super) const OLDEST_FORMAT: u64 = 10;
