@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::RUN;
 use crate::harness::{Place, Running, files, wait_until};
 
-const FORMATS: [u64; 3] = [10, 11, 12];
+const FORMATS: [u64; 4] = [10, 11, 12, 13];
 
 /// Those that lack some of block 4.
 const WITHOUT_ROOT: [&str; 3] = ["joining", "unchecked", "repairing"];

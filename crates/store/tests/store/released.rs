@@ -130,7 +130,7 @@ impl Released {
 
 /// Runs `check` on each folder of each release that has one of these `names`.
 fn for_each_of(names: &[&str], check: impl Fn(&Released, &str) + Sync) {
-    [10, 11, 12].into_par_iter().map(Released::unpack).for_each(|released| {
+    [10, 11, 12, 13].into_par_iter().map(Released::unpack).for_each(|released| {
         names.par_iter().filter(|name| released.has(name)).for_each(|name| {
             in_case(format_args!("{name} of format {}", released.format), || {
                 check(&released, name)
