@@ -95,6 +95,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)
 - [No record, no signature](no-record-no-signature.md)
+- [One gate](one-gate.md)
 - [Proposals](proposals.md)
 - [A root source is many machines](many-backends.md) (replaced)
 - [Following heads by three rules](following-heads.md)

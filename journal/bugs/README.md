@@ -64,6 +64,12 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
 - [A wrong block was confirmed for a root that a heal had brought](blocks/block-confirmed-for-a-heals-work.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](blocks/block-confirmed-over-pieces.md)
+- [A handover on a network without a trust period jammed the key](blocks/handover-jams-the-key.md)
+- [`block` gave the token to any listener, and signed the root that it named](blocks/block-trusts-any-listener.md)
+- [A node refused its own time as a timestamp](blocks/own-time-is-misdated.md)
+- [A node built on a block that its restart file gives up, and a halted node said that it votes](blocks/header-on-a-given-up-block.md)
+- [A header was given for signing just after a pause](blocks/header-after-a-pause.md)
+- [A proposal read a state from before a confirmed block, and on a halted node](blocks/proposal-reads-an-earlier-state.md)
 - [A block that did not fit undid every heal, as long as it was submitted again](blocks/block-without-room-undoes-heals.md)
 - [A block in pieces was confirmed before it was declared](blocks/confirmed-before-declared.md)
 - [A node that had heard from no peer confirmed any block from before its start](blocks/confirmed-before-hearing.md)

@@ -170,6 +170,11 @@ pub trait Backend: Send + Sync {
         None
     }
 
+    /// That token, with which it seals a [`CheckedBlock`](crate::CheckedBlock).
+    fn admin_token(&self) -> Option<B256> {
+        None
+    }
+
     /// The ticket that the next [`OperatorsWord`] must name.
     fn go_on_ticket(&self) -> Option<B64> {
         None

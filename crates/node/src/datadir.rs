@@ -105,8 +105,8 @@ impl DataDir {
         self.0.join("node.larkspur-enr")
     }
 
-    /// The file by which commands tell whether the node has caught up.
-    pub(crate) fn vote_lock(&self) -> PathBuf {
+    /// See [`LastRun`](crate::LastRun).
+    pub(crate) fn last_run(&self) -> PathBuf {
         self.0.join("vote.larkspur-lock")
     }
 

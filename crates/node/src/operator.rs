@@ -60,22 +60,90 @@ pub fn admin_token(key: &SecretKey) -> B256 {
     keccak256([b"larkspur admin token".as_slice(), &key.to_secret_bytes()].concat())
 }
 
+/// The parameter of `larkspur_checkBlock`, with which `larkspur block` asks a node about its next block.
+///
+/// Anybody may be listening at the node's address. So the token is not sent: the question and its answer are each sealed
+/// with it.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BlockCheck {
+    /// The encoded block. Without one, the node says only whether a next block may be signed.
+    pub block: Option<Bytes>,
+    nonce: B256,
+    seal: B256,
+}
+
+/// The answer to a [`BlockCheck`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckedBlock {
+    /// The hash of the node's head.
+    pub parent: B256,
+    /// The root after the block.
+    pub root: B256,
+    /// The node's network file.
+    pub network: String,
+    seal: B256,
+}
+
+impl BlockCheck {
+    /// The question for the node with this `token`.
+    pub fn new(token: B256, block: Option<Bytes>) -> Self {
+        let check = Self { block, nonce: B256::new(rand::random()), seal: B256::ZERO };
+        Self { seal: check.seal_by(token), ..check }
+    }
+
+    pub(crate) fn is_sealed_by(&self, token: B256) -> bool {
+        // Hashes are compared, so that the time which that takes says nothing of the right seal.
+        keccak256(self.seal) == keccak256(self.seal_by(token))
+    }
+
+    fn seal_by(&self, token: B256) -> B256 {
+        let block = self.block.as_ref().map_or(B256::ZERO, keccak256);
+        keccak256([token, keccak256("question"), self.nonce, block].concat())
+    }
+
+    pub(crate) fn answer(
+        &self,
+        token: B256,
+        parent: B256,
+        root: B256,
+        network: String,
+    ) -> CheckedBlock {
+        let checked = CheckedBlock { parent, root, network, seal: B256::ZERO };
+        CheckedBlock { seal: checked.seal_by(self, token), ..checked }
+    }
+}
+
+impl CheckedBlock {
+    /// Whether a holder of `token` has given it as the answer to `check`.
+    pub fn answers(&self, check: &BlockCheck, token: B256) -> bool {
+        self.seal == self.seal_by(check, token)
+    }
+
+    fn seal_by(&self, check: &BlockCheck, token: B256) -> B256 {
+        let network = keccak256(&self.network);
+        keccak256(
+            [token, keccak256("answer"), check.seal, self.parent, self.root, network].concat(),
+        )
+    }
+}
+
 /// The node's side.
 pub(crate) struct Tickets {
     key: PublicKey,
-    /// Hashes are compared, so that the time which that takes says nothing of the token.
-    token_hash: B256,
+    pub token: B256,
     current: Mutex<B64>,
 }
 
 impl Tickets {
     pub(crate) fn new(key: &SecretKey) -> Self {
-        let token_hash = keccak256(admin_token(key));
-        Self { key: key.public_key(), token_hash, current: Mutex::new(B64::new(rand::random())) }
+        let token = admin_token(key);
+        Self { key: key.public_key(), token, current: Mutex::new(B64::new(rand::random())) }
     }
 
     pub(crate) fn is_admin_token(&self, token: B256) -> bool {
-        keccak256(token) == self.token_hash
+        // Hashes are compared, so that the time which that takes says nothing of the token.
+        keccak256(token) == keccak256(self.token)
     }
 
     pub(crate) fn current(&self) -> B64 {

@@ -15,10 +15,10 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::{
     AccountChange, AccountEdit, AccountState, Block, BlockChanges, Header, MAX_BLOCK_BYTES,
-    Network, TrustedHeader,
+    Network, SignedHeader, TrustedHeader,
 };
 use larkspur_store::{Reader, Store, View};
-use larkspur_sync::{ChainReader, Now};
+use larkspur_sync::{Barred, ChainReader, Now, Purpose};
 use larkspur_trie::EMPTY_CODE;
 use parking_lot::Mutex;
 
@@ -80,12 +80,34 @@ pub enum ProposalError {
     /// The node has a proof of two chains.
     #[error("this node has halted, since the validators have signed two chains; see its status")]
     Halted,
+    /// The node may not use its newest block for another reason, such as damage or a new network file.
+    #[error(transparent)]
+    Barred(Barred),
+    /// The header would be a handover, which no node of this network follows.
+    #[error(
+        "the block is a handover, and no node follows one without a trust_period in the network file"
+    )]
+    NoTrustPeriod,
     /// The proposal or the state is from a node that no longer runs. Its block can be proposed to another.
     #[error("the node that this is from has stopped; propose the block again on a running node")]
     Stopped,
     /// The node's disk failed. The node mends damage by itself.
     #[error(transparent)]
     Store(#[from] larkspur_store::Error),
+}
+
+impl ProposalError {
+    /// The same, with the commonest reasons of the gate as cases of their own.
+    fn by_kind(self) -> Self {
+        match self {
+            Self::Barred(Barred::NoState) => Self::NoState,
+            Self::Barred(Barred::Halted) => Self::Halted,
+            Self::Barred(Barred::Behind(..) | Barred::Healing(_) | Barred::NotHeard(_)) => {
+                Self::NotCaughtUp
+            }
+            other => other,
+        }
+    }
 }
 
 type Result<T, E = ProposalError> = std::result::Result<T, E>;
@@ -97,7 +119,6 @@ pub struct Proposals {
     network: Network,
     /// It has no room, so a plan is sent only at a moment when the writer takes it.
     plans: (Sender<Plan>, Receiver<Plan>),
-    has_caught_up: AtomicBool,
     has_stopped: AtomicBool,
     limit_bytes: usize,
     /// The size of each open proposal.
@@ -116,7 +137,6 @@ impl Proposals {
             chain,
             network,
             plans: crossbeam_channel::bounded(0),
-            has_caught_up: AtomicBool::new(false),
             has_stopped: AtomicBool::new(false),
             limit_bytes: (memory_bytes / MEMORY_DIVISOR) as usize,
             open: Arc::default(),
@@ -128,8 +148,8 @@ impl Proposals {
         &self.plans.1
     }
 
-    pub(crate) fn set_caught_up(&self, has_caught_up: bool) {
-        self.has_caught_up.store(has_caught_up, SeqCst);
+    pub(crate) fn network(&self) -> &Network {
+        &self.network
     }
 
     pub(crate) fn stop(&self) {
@@ -140,26 +160,31 @@ impl Proposals {
         if self.has_stopped.load(SeqCst) { Err(ProposalError::Stopped) } else { Ok(()) }
     }
 
-    /// The newest block whose state the node holds, however old that block is.
-    pub(crate) fn head(&self) -> Result<TrustedHeader> {
-        let head = self.reader()?.latest().map(|(header, _)| header);
-        head.filter(|head| !self.chain.is_abandoned(head)).ok_or(ProposalError::NoState)
+    /// The store, and its newest block if the gate allows that to be used for `purpose`.
+    fn head_for(&self, purpose: Purpose) -> Result<(Reader, TrustedHeader)> {
+        self.ensure_is_running()?;
+        let reader = self.store.reader().ok_or(ProposalError::Barred(Barred::NoState))?;
+        let head = self.chain.head_for(purpose, &reader, Now::unix_ms());
+        Ok((reader, head.map_err(ProposalError::Barred)?.0))
     }
 
-    /// The head, once nothing says that the validators may have gone past it.
+    /// The head, once nothing says that the validators may have gone past it. A refusal has the gate's own reason.
+    pub(crate) fn head_to_sign_on(&self, timeout: Duration) -> Result<TrustedHeader> {
+        wait_at_the_gate(timeout, || Ok(self.head_for(Purpose::Sign)?.1))
+    }
+
+    /// See [`HostedNode::wait_until_caught_up`](crate::HostedNode::wait_until_caught_up).
     pub(crate) fn wait_until_caught_up(&self, timeout: Duration) -> Result<TrustedHeader> {
-        let started = Instant::now();
-        while !self.has_caught_up.load(SeqCst) {
-            self.ensure_is_running()?;
-            if self.chain.is_halted() {
-                return Err(ProposalError::Halted);
-            }
-            if started.elapsed() >= timeout {
-                return Err(ProposalError::NotCaughtUp);
-            }
-            thread::sleep(CATCH_UP_POLL);
-        }
-        self.head()
+        self.head_to_sign_on(timeout).map_err(ProposalError::by_kind)
+    }
+
+    /// The block that `"latest"` stands for: the head, if it may be read or its child may be signed.
+    pub(crate) fn latest(&self) -> Result<TrustedHeader> {
+        let head = wait_at_the_gate(CATCH_UP_WAIT, || match self.store.synced(Now::unix_ms()) {
+            Some((head, _)) => Ok(head),
+            None => Ok(self.head_for(Purpose::Sign)?.1),
+        });
+        head.map_err(ProposalError::by_kind)
     }
 
     /// The state at a held `root`.
@@ -169,11 +194,6 @@ impl Proposals {
         Ok(state)
     }
 
-    fn reader(&self) -> Result<Reader> {
-        self.ensure_is_running()?;
-        self.store.reader().ok_or(ProposalError::NoState)
-    }
-
     fn reserve(&self, bytes: usize) -> Result<Reserved> {
         let mut open = self.open.lock();
         if open.len() == MAX_PROPOSALS || open.iter().sum::<usize>() + bytes > self.limit_bytes {
@@ -181,6 +201,22 @@ impl Proposals {
         }
         open.push(bytes);
         Ok(Reserved { open: self.open.clone(), bytes })
+    }
+}
+
+/// Asks until the gate is open, the node has halted or stopped, or `timeout` has passed.
+fn wait_at_the_gate(
+    timeout: Duration,
+    ask: impl Fn() -> Result<TrustedHeader>,
+) -> Result<TrustedHeader> {
+    let started = Instant::now();
+    loop {
+        match ask() {
+            Err(ProposalError::Barred(why))
+                if why != Barred::Halted && started.elapsed() < timeout => {}
+            outcome => return outcome,
+        }
+        thread::sleep(CATCH_UP_POLL);
     }
 }
 
@@ -345,7 +381,7 @@ impl State {
     }
 
     fn open(&self) -> Result<Opened<'_>> {
-        let reader = self.node.reader()?;
+        let (reader, _) = self.node.head_for(Purpose::Build).map_err(ProposalError::by_kind)?;
         let root_before = |at: usize| self.layers.get(at).map_or(self.root, |it| it.parent_root);
         let held =
             (0..=self.layers.len()).rev().find_map(|at| Some((at, reader.at(&root_before(at))?)));
@@ -445,7 +481,25 @@ impl Proposal {
     /// This fails unless the proposal is on the state of the node's head, the timestamp is fresh, and the node has
     /// caught up. It waits for that for at most [`CATCH_UP_WAIT`].
     pub fn header(&self, timestamp_ms: u64) -> Result<Header> {
+        self.header_at(Some(timestamp_ms))
+    }
+
+    /// The same for a block that hands over to `next_validators`, with that list and no signatures yet.
+    pub fn handover(
+        &self,
+        timestamp_ms: u64,
+        next_validators: Vec<Address>,
+    ) -> Result<SignedHeader> {
+        if !next_validators.is_empty() && self.node.network.trust_period.is_none() {
+            return Err(ProposalError::NoTrustPeriod);
+        }
+        Ok(SignedHeader::sign_handover(self.header(timestamp_ms)?, next_validators, &[]))
+    }
+
+    /// [`Self::header`], dated after the wait if no timestamp is given.
+    pub(crate) fn header_at(&self, timestamp_ms: Option<u64>) -> Result<Header> {
         let head = self.node.wait_until_caught_up(CATCH_UP_WAIT)?;
+        let timestamp_ms = timestamp_ms.unwrap_or_else(Now::unix_ms);
         if head.root != self.layer().parent_root {
             return Err(ProposalError::NotNext(head.number));
         }

@@ -165,6 +165,7 @@ impl Engine {
             self.run_pipeline(notes);
         }
         self.review_peers();
+        self.chain.end_step(self.syncer.as_ref().map(Syncer::is_at_base));
         self.clock.set_idle_time(self.idle_time());
         std::mem::take(&mut self.actions)
     }

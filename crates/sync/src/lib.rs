@@ -48,7 +48,9 @@ mod snap;
 mod task;
 mod writer_load;
 
-pub use chain::{CatchUp, ChainReader, Equivocations, Freshness, OldNews, Voting};
+pub use chain::{
+    Barred, CatchUp, ChainReader, Equivocations, Facts, Freshness, OldNews, Purpose, Voting,
+};
 pub use clock::{Now, TICK};
 pub use config::{Config, MAX_REPLY_DELAY, REPLY_TIMEOUT, RollForward};
 pub use engine::Engine;

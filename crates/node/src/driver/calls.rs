@@ -279,6 +279,10 @@ impl Backend for Node {
         self.tickets.is_admin_token(token).then_some(&self.net)
     }
 
+    fn admin_token(&self) -> Option<B256> {
+        Some(self.tickets.token)
+    }
+
     fn go_on_ticket(&self) -> Option<B64> {
         Some(self.tickets.current())
     }

@@ -52,7 +52,6 @@ use self::shared::Shared;
 use crate::http::Site;
 use crate::operator::Tickets;
 use crate::supervisor::{Supervisor, Trust};
-use crate::vote_lock::VoteLock;
 use crate::{DataDir, DataDirError, Forks, Monitor, Settings};
 
 /// The name of the engine's thread.
@@ -210,7 +209,7 @@ impl Node {
 
         let key = key.map_or_else(|| datadir.key(), Ok)?;
         crate::key_copy::keep(&datadir.key_file());
-        let vote_lock = VoteLock::new(datadir.clone(), !named.is_empty());
+        crate::last_run::note(&datadir, &network, !named.is_empty());
         let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         let config = larkspur_net::Config {
@@ -249,7 +248,7 @@ impl Node {
         node.spawn("chunks", move |shared, _| chunk_files.save_periodically(&shared, interval))?;
         let trust = node.trust.clone();
         node.spawn(SYNC_LOOP, move |shared, net| {
-            sync_loop::run(&shared, &net, engine, &trust, &saver, vote_lock)
+            sync_loop::run(&shared, &net, engine, &trust, &saver)
         })?;
         let folder = datadir.clone();
         node.spawn("peers", move |shared, net| {

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use alloy_rlp::Encodable;
 use larkspur_net::{NetworkHandle, PeerId};
-use larkspur_sync::{Action, CatchUp, Engine, Event, Job, Now, Offence, TICK};
+use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
 use larkspur_wire::Gossip;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -19,7 +19,6 @@ use super::shared::Shared;
 use crate::allocator::keep_memory_between_roots;
 use crate::machine::{store_cpu_wait, store_reads};
 use crate::supervisor::Trust;
-use crate::vote_lock::VoteLock;
 
 /// Any number of replies can be verified at once, but only one write is made at a time. So when the
 /// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
@@ -32,7 +31,6 @@ pub(super) fn run(
     engine: Engine,
     trust: &Trust,
     saver: &Thread,
-    mut vote_lock: VoteLock,
 ) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
     let checkers = checkers.thread_name(|_| "checker".into());
@@ -61,10 +59,6 @@ pub(super) fn run(
         let events = events.inspect(|event| exchange_clocks(shared, net, event));
         let had_head = sync_loop.engine.head().is_some();
         let actions = sync_loop.engine.step(shared.now(), events);
-        let has_caught_up =
-            sync_loop.engine.catch_up() == Some(CatchUp::CaughtUp) && !shared.chain.is_halted();
-        vote_lock.set(has_caught_up);
-        shared.proposals.set_caught_up(has_caught_up);
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }
@@ -83,8 +77,6 @@ pub(super) fn run(
     let unshared = sync_loop.engine.unshared_block();
     // The store closes meanwhile.
     drop(sync_loop);
-    drop(vote_lock);
-    shared.proposals.set_caught_up(false);
     if let Some(header) = unshared {
         shared.last_block.wait_until_sent(&header);
     }

@@ -10,7 +10,7 @@ use serde_json::{Value, from_value, json};
 use crate::harness::{PATIENCE, Place, Running};
 use crate::validating::{KEPT, SUBMIT, make_block, network};
 
-fn operator(place: &Place, node: &Running) -> RpcClient {
+pub(crate) fn operator(place: &Place, node: &Running) -> RpcClient {
     let token = place.output("key token --datadir data").trim().parse().unwrap();
     let url = format!("http://{}/", node.http).parse().unwrap();
     RpcClient::with_timeout(url, PATIENCE).with_token(token)

@@ -141,8 +141,9 @@ fn a_stopped_network_is_restarted_with_other_validators() {
     // A second restart from the same block keeps the validators of the first.
     place.output(&format!("{restart} --to network.toml"));
 
-    let node = place.start(RUN);
+    // Until the node has run under the new file, its folder gives a block of the old validators.
     make_block(&place, &json!([]), "--key a.key --key b.key");
+    let node = place.start(RUN);
     place.refuses("submit block.json --datadir data", 1, &["no longer trusted"]);
     make_block(&place, &json!([]), "--network network.toml --key c.key");
     place.output("submit block.json --datadir data");

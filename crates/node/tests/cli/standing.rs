@@ -21,7 +21,7 @@ fn begin_a_heal(place: &Place) {
 }
 
 /// Takes from the store's log all that a node wrote before it was killed.
-fn lose_the_last_run(place: &Place) {
+pub(crate) fn lose_the_last_run(place: &Place) {
     let state = place.path("data/state");
     let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
     std::fs::remove_file(files(&state).into_keys().rfind(is_log).unwrap()).unwrap();

@@ -462,7 +462,7 @@ fn a_node_that_names_no_peer_is_not_said_to_wait_for_one() {
     set_balance(&place, "data", KEPT, 10);
     node.signal(Signal::STOP);
     wait_until("it is paused", || !place.command(BLOCK).output().unwrap().status.success());
-    place.refuses(BLOCK, 1, &["its store is closed", "larkspur status"]);
+    place.refuses(BLOCK, 1, &["was paused", "larkspur status"]);
 }
 
 #[test]

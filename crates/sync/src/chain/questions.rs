@@ -195,6 +195,9 @@ impl Chain {
 
     pub(crate) fn voting(&self) -> Voting {
         match self.catch_up() {
+            _ if !matches!(self.may_confirm(), Ok(()) | Err(super::Barred::NotHeard(_))) => {
+                Voting::Behind
+            }
             CatchUp::Behind(_) => Voting::Behind,
             _ if !self.witnesses.are_needed() => Voting::Alone,
             _ if self.witnesses.has_operators_word() => Voting::OperatorsWord,

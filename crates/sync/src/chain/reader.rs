@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
-use larkspur_store::{OldBlocks, Skip};
+use larkspur_store::{OldBlocks, Reader, Skip, View};
 use larkspur_wire::{Chunks, Raw, Request, Response};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
 use super::chunks::SavedChunks;
+use super::gate::{Barred, LastStep, Purpose};
 use super::links::Lines;
 use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers, ServedChunks};
@@ -27,6 +28,8 @@ pub(super) struct Snapshot {
     pub stored: OldBlocks,
     pub skips: Vec<Skip>,
     pub unix_ms: u64,
+    /// Present while the store is open.
+    pub last_step: Option<LastStep>,
 }
 
 impl Snapshot {
@@ -40,6 +43,7 @@ impl Snapshot {
             stored: OldBlocks::default(),
             skips: Vec::new(),
             unix_ms: 0,
+            last_step: None,
         }
     }
 }
@@ -95,6 +99,31 @@ impl ChainReader {
 
     pub(super) fn publish_time(&self, unix_ms: u64) {
         self.snapshot.write().unix_ms = unix_ms;
+    }
+
+    pub(super) fn publish_step(&self, step: Option<LastStep>) {
+        self.snapshot.write().last_step = step;
+    }
+
+    /// The newest block of `store` and its state, if the gate allows them to be used for `purpose` at `unix_ms`.
+    ///
+    /// Call this for each use, with the time of that use. A process that has just woken from a pause is refused before
+    /// its engine has had a step in which to notice. A read also needs the engine's [`Ready`](crate::Ready).
+    pub fn head_for(
+        &self,
+        purpose: Purpose,
+        store: &Reader,
+        unix_ms: u64,
+    ) -> Result<(TrustedHeader, View), Barred> {
+        let latest = store.latest();
+        let known = self.snapshot.read();
+        // An earlier root is held only in memory. The disk has the newest, so no other will do.
+        let Some((head, view)) = latest else {
+            let is_halted = known.validators.equivocation().is_some();
+            return Err(if is_halted { Barred::Halted } else { Barred::NoState });
+        };
+        known.facts(&head, self.freshness, unix_ms).allow(purpose)?;
+        Ok((head, view))
     }
 
     /// The answer to a request for blocks, chunks, access lists, handovers or ancestors. Other requests are the store's to answer.
@@ -247,11 +276,6 @@ impl ChainReader {
     /// The equivocating headers that the validators have signed.
     pub fn equivocations(&self) -> Equivocations {
         self.snapshot.read().equivocations.clone()
-    }
-
-    /// See [`ValidatorHistory::is_after_its_epoch`].
-    pub(crate) fn is_after_its_epoch(&self, header: &TrustedHeader) -> bool {
-        self.snapshot.read().validators.is_after_its_epoch(header, self.freshness.0)
     }
 
     /// What keeps the node from trusting any root at `unix_ms`, if anything does.

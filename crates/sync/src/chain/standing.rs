@@ -153,14 +153,23 @@ impl Snapshot {
 
     /// See [`ChainReader::may_read`](super::ChainReader::may_read).
     pub(super) fn may_read(&self, header: &TrustedHeader) -> bool {
+        self.is_vouched(header) && self.set_back_from(header).is_none()
+    }
+
+    /// Whether the network file or the root source vouches for `header`, and the chain has not left it behind.
+    pub(super) fn is_vouched(&self, header: &TrustedHeader) -> bool {
         let is_vouched = match self.standing.follows_source {
             true => self.headers.newest().is_some(),
             false => self.verdict(header) == Verdict::Vouched,
         };
-        let lost = self.standing.lost.as_ref().filter(|(lost, _)| !self.is_released(lost));
-        is_vouched
-            && lost.is_none_or(|(lost, _)| header.number >= lost.number)
-            && !self.is_abandoned(header)
+        is_vouched && !self.is_abandoned(header)
+    }
+
+    /// The number of the block after `header` that damage has cost the store, if there is one.
+    pub(super) fn set_back_from(&self, header: &TrustedHeader) -> Option<u64> {
+        let (lost, _) = self.standing.lost.as_ref()?;
+        let is_before = header.number < lost.number || self.is_ruled_out(header);
+        (is_before && !self.is_released(lost)).then_some(lost.number)
     }
 
     /// Any header but a declared one has been verified under this network file, or else is a replayed one.

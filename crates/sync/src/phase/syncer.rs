@@ -251,9 +251,8 @@ impl Syncer {
         {
             held = None;
         }
-        let freshness =
-            self.readiness.update(heard.as_ref(), held, peers.since_first(now), unix_ms)?;
-        Some(Ready::new(freshness, chain.reader().clone()))
+        let is_ready = self.readiness.update(heard.as_ref(), held, peers.since_first(now), unix_ms);
+        is_ready.then(|| Ready::new(chain.reader().clone()))
     }
 
     /// Whether the store is complete at a root, or is going from one to the next.
@@ -309,6 +308,11 @@ impl Syncer {
             self.is_complete() && self.follower.patience().are_blocks_gaining()
         };
         is_gaining && peers.all().any(leads_there)
+    }
+
+    /// Whether the store has exactly the state of its base.
+    pub(crate) fn is_at_base(&self) -> bool {
+        self.held.position.head().is_some()
     }
 
     /// The last header that the store was complete at.

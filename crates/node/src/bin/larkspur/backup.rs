@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use larkspur::{DataDir, Forks, Voter, supervisor, sync_name};
+use larkspur::{DataDir, Forks, LastRun, supervisor, sync_name};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Detached, LOCK_FILE, Options, OsFileSystem, Store};
 
@@ -162,7 +162,7 @@ pub(crate) fn copy(
         store.reader().clone_to(&draft)?;
         check(&draft, store).context("the copy does not verify, and has been removed")?;
         copy_validators(from, to)?;
-        Voter::pass_on(from, to)?;
+        LastRun::of(from)?.save(to)?;
         Forks::pass_on(from, to)?;
         Ok(fs::rename(&draft, to.state())?)
     };

@@ -9,27 +9,21 @@ use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use alloy_primitives::{Address, B256, Bytes};
-use anyhow::{Context, Result, bail, ensure};
-use jsonrpsee_types::error::{CALL_EXECUTION_FAILED_CODE, METHOD_NOT_FOUND_CODE};
+use alloy_primitives::{Address, B256};
+use anyhow::{Context, Result, ensure};
 use larkspur::changes::Changes;
-use larkspur::{CallError, DataDir, Voter, admin_token, units};
-use larkspur_chain::{
-    Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Network, SignedHeader, validators_hash,
-};
-use larkspur_validator::{BlockFile, decode_header};
+use larkspur::proposals::ProposalError;
+use larkspur::units;
+use larkspur_chain::{Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, SignedHeader, validators_hash};
+use larkspur_validator::BlockFile;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::client::Client;
 use crate::store::Source;
-use crate::vote::{ensure_may_vote, wait_for_node};
+use crate::vote::{Voter, ensure_folder_may_vote, restarts_from};
 
 /// A block that nobody has tried to make for an hour was only a preview. With that old date it would renew no trust.
 const MAX_RETRY_PAUSE_MS: u64 = 3_600_000;
-
-/// What a release without proposals answers, and another node that has the address in this process's network.
-const NOT_OUR_NODE: [i32; 2] = [METHOD_NOT_FOUND_CODE, CALL_EXECUTION_FAILED_CODE];
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -41,7 +35,8 @@ pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
 
-    /// The network file. Only the first block after `larkspur network restart` needs it
+    /// The network file. Only the first block after `larkspur network restart` needs it, and a handover
+    /// from a folder in which this release has not run
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
 
@@ -62,17 +57,30 @@ pub(crate) fn main(args: Args) -> Result<()> {
         "--next-validator names an address twice"
     );
     ensure!(heirs.len() <= MAX_VALIDATORS, "a network has at most {MAX_VALIDATORS} validators");
-    let network = args.network.as_deref().map(crate::network::read).transpose()?;
+    let given = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     args.source.ensure_no_damage_is_reported()?;
     let datadir = args.source.datadir();
-    let voter = wait_for_node(&datadir);
-    let (parent, root, block) = args.source.with(|store| {
+    let voter = Voter::find(&datadir);
+    let (parent, network, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
-        let epoch = network.as_ref().map(Network::epoch).unwrap_or_default();
-        let voter = voter?;
-        ensure_may_vote(&datadir, store, &parent, voter, epoch)?;
+        // The node may not have the restart file yet, and then has no say.
+        let restart = given.clone().filter(|network| restarts_from(network, &parent));
+        let voter = if restart.is_some() { voter.unwrap_or(None) } else { voter? };
+        let network = match &voter {
+            Some(voter) => {
+                restart.or(Some(voter.network.clone()))
+            }
+            None => ensure_folder_may_vote(&datadir, store, &parent, given)?,
+        };
+        if !heirs.is_empty() {
+            let network = network.as_ref().context(
+                "a handover needs a trust_period, and this folder does not say whether its network has \
+                 one. Give --network, or start the node",
+            )?;
+            ensure!(network.trust_period.is_some(), ProposalError::NoTrustPeriod);
+        }
         let block = changes.to_block(|key| anyhow::Ok(state.account(key)?.map(Into::into)))?;
         let encoded = block.encode();
         let [size, limit] = [encoded.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
@@ -80,14 +88,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
             encoded.len() <= MAX_BLOCK_BYTES,
             "the block has {size}, and may have {limit}; split it"
         );
-        if voter == Voter::CaughtUp {
-            if let Some(root) = root_by_node(&datadir, &parent, &encoded)? {
-                return Ok((parent, root, encoded));
-            }
-            // The node may have failed to answer because it has been paused or stopped meanwhile.
-            ensure_may_vote(&datadir, store, &parent, wait_for_node(&datadir)?, epoch)?;
-        }
-        Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), encoded))
+        let root = match voter {
+            Some(voter) => voter.root_after(&parent, &encoded)?,
+            None => store.prepare(std::slice::from_ref(&block))?.root(),
+        };
+        Ok((parent, network, root, encoded))
     })?;
 
     // The parent's time plays no part, or one wrong clock would misdate all later blocks.
@@ -108,37 +113,6 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let unsigned = SignedHeader::sign_handover(header, args.next_validators, &[]);
     note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     print_block(&BlockFile::new(&unsigned, block).sign(&keys)?)
-}
-
-/// The root that the node of `datadir` gives `block` as its next, after `parent`. There is none if that node cannot be
-/// asked: it has no HTTP address that this process can reach, or it is of a release without proposals.
-fn root_by_node(datadir: &DataDir, parent: &Header, block: &Bytes) -> Result<Option<B256>> {
-    let (Ok(client), Ok(Some(key))) = (Client::of_folder(datadir.path()), datadir.read_key())
-    else {
-        return Ok(None);
-    };
-    let params = json!([parent.root, block]);
-    let rpc = client.rpc()?.with_token(admin_token(&key));
-    let proposal: Value = match rpc.call("larkspur_propose", params) {
-        Ok(proposal) => proposal,
-        Err(CallError::Refused { code, message, .. })
-            if !NOT_OUR_NODE.iter().any(|it| code == Some((*it).into())) =>
-        {
-            bail!("the node has not checked the block: {message}")
-        }
-        Err(why) => {
-            note!("the node {why}; the block is checked against the node's folder instead");
-            return Ok(None);
-        }
-    };
-    let header = client.call("larkspur_proposalHeader", json!([proposal["id"], null]));
-    client.call("larkspur_dropProposal", json!([proposal["id"]]))?;
-    let header = decode_header(&serde_json::from_value::<Bytes>(header?)?)?.header;
-    ensure!(
-        header.parent == parent.hash(),
-        "the node has taken another block meanwhile; try again"
-    );
-    Ok(Some(header.root))
 }
 
 /// `new` with this date, if that gives this `hash`. So a round that has failed can be repeated, and gives the same block.

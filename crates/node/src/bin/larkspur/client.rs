@@ -11,12 +11,13 @@ use larkspur::http::PinnedStatus;
 use larkspur::{AddressFile, CallError, Report, RpcClient, units};
 use serde_json::Value;
 use ureq::Agent;
+use ureq::http::Uri;
 
 /// Where a node serves HTTP unless it is told otherwise. It is go-ethereum's port.
 pub(crate) const DEFAULT_HTTP: &str = "127.0.0.1:8545";
 
 /// Longer than the node lets any call run.
-const TIMEOUT: Duration = Duration::from_secs(35);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Which running node a command is for. Of its two flags, the one from the higher source counts: the
 /// command line, then the environment, then the file. If both are on the command line, they must agree.
@@ -123,7 +124,11 @@ impl Client {
     }
 
     pub(crate) fn rpc(&self) -> Result<RpcClient> {
-        Ok(RpcClient::with_timeout(format!("http://{}/", self.0).parse()?, TIMEOUT))
+        Ok(RpcClient::with_timeout(self.url()?, TIMEOUT))
+    }
+
+    pub(crate) fn url(&self) -> Result<Uri> {
+        Ok(format!("http://{}/", self.0).parse()?)
     }
 
     fn no_answer(&self) -> String {

@@ -188,8 +188,9 @@ impl From<Error> for ErrorObjectOwned {
                 ProposalError::NoState
                 | ProposalError::NotCaughtUp
                 | ProposalError::Halted
+                | ProposalError::Barred(_)
                 | ProposalError::Stopped => -32002,
-                ProposalError::NotNext(_) => -32003,
+                ProposalError::NotNext(_) | ProposalError::NoTrustPeriod => -32003,
                 ProposalError::TooMany(_) => -32005,
                 ProposalError::Store(_) => INTERNAL_ERROR_CODE,
                 ProposalError::Changes(_)

@@ -131,7 +131,8 @@ const NODE_METHODS: [Method<Site>; 14] = [
 ];
 
 /// The methods of proposals, which need a running node too.
-const PROPOSAL_METHODS: [Method<OpenProposals>; 5] = [
+const PROPOSAL_METHODS: [Method<OpenProposals>; 6] = [
+    ("larkspur_checkBlock", Waits::ForEngine, OpenProposals::check_block),
     ("larkspur_propose", Waits::ForEngine, OpenProposals::propose),
     ("larkspur_readProposal", Waits::ForEngine, OpenProposals::read),
     ("larkspur_proposalHeader", Waits::ForEngine, OpenProposals::header),

@@ -17,9 +17,11 @@ use super::MAX_REQUEST_BYTES;
 use super::admin::submit;
 use super::error::Error;
 use super::params::Params;
+use crate::BlockCheck;
 use crate::changes::Changes;
 use crate::http::site::Site;
-use crate::proposals::{Proposal, ProposalError};
+use crate::last_run::terms;
+use crate::proposals::{CATCH_UP_WAIT, Proposal, ProposalError};
 
 /// A client that has crashed never drops its proposals. At the limit, those that have not been named for this long go.
 const UNUSED_TIME: Duration = Duration::from_secs(60);
@@ -55,7 +57,7 @@ impl OpenProposals {
         as_operator.ok_or(Error::NotTheOperator)?;
         let parent =
             match params.plain("the parent must be \"latest\", a state root or a proposal's id")? {
-                Parent::Latest => node.state(node.head()?.root)?,
+                Parent::Latest => node.state(node.latest()?.root)?,
                 Parent::Root(root) => node.state(root)?,
                 Parent::Proposal(id) => (*self.get(id)?).clone(),
             };
@@ -76,6 +78,26 @@ impl OpenProposals {
         }
         self.by_id.lock().insert(id, (proposal, Instant::now()));
         Ok(answer)
+    }
+
+    /// Takes a [`BlockCheck`].
+    pub(super) fn check_block(&self, params: &mut Params) -> Result<Value, Error> {
+        let node = self.site.node.proposals().ok_or(Error::NoProposals)?;
+        let check: BlockCheck = params.plain("the check must be as `larkspur block` makes it")?;
+        let token = self.site.node.admin_token().filter(|token| check.is_sealed_by(*token));
+        let token = token.ok_or(Error::NotTheOperator)?;
+        let head = node.head_to_sign_on(CATCH_UP_WAIT)?;
+        let mut root = head.root;
+        if let Some(block) = &check.block {
+            let state = node.state(head.root)?;
+            root = self.with_room(|| state.propose_block(block.clone()))?.root();
+            // A large block takes a while.
+            let now = node.head_to_sign_on(CATCH_UP_WAIT)?;
+            if now.hash() != head.hash() {
+                return Err(ProposalError::NotNext(now.number).into());
+            }
+        }
+        Ok(json!(check.answer(token, head.hash(), root, terms(node.network()))))
     }
 
     /// Takes an id, an address and a list of slots.
@@ -99,8 +121,7 @@ impl OpenProposals {
     pub(super) fn header(&self, params: &mut Params) -> Result<Value, Error> {
         let proposal = self.get(params.plain(ID_RULE)?)?;
         let given: Option<U64> = params.plain("the timestamp must be a number of milliseconds")?;
-        let timestamp_ms = given.map_or_else(larkspur_sync::Now::unix_ms, |given| given.to());
-        let unsigned = SignedHeader::sign(proposal.header(timestamp_ms)?, &[]);
+        let unsigned = SignedHeader::sign(proposal.header_at(given.map(|given| given.to()))?, &[]);
         Ok(json!(Bytes::from(alloy_rlp::encode(unsigned))))
     }
 

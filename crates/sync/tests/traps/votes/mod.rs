@@ -300,3 +300,15 @@ fn with_a_trust_period() -> (Joiner, Chain) {
     submit_real(&mut joiner, &chain, 1).unwrap();
     (joiner, chain)
 }
+
+#[test]
+fn no_header_may_be_signed_between_a_pause_and_the_engines_next_step() {
+    let (mut joiner, chain) = back_at_block_1(0);
+    joiner.run_for(&chain, A_WHILE, |_| false);
+    let refusal_after = |pause_ms| {
+        let (gate, store) = (joiner.engine.chain(), joiner.store().reader());
+        gate.head_for(larkspur_sync::Purpose::Sign, &store, joiner.unix_ms + pause_ms).err()
+    };
+    assert_eq!(refusal_after(0), None);
+    assert_eq!(refusal_after(3_000), Some(larkspur_sync::Barred::NotHeard(1)));
+}
