@@ -64,6 +64,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
 - [A wrong block was confirmed for a root that a heal had brought](blocks/block-confirmed-for-a-heals-work.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](blocks/block-confirmed-over-pieces.md)
+- [A repeated round without a key made another block if the parent's clock was ahead](blocks/repeated-round-makes-another-block.md)
 - [A handover on a network without a trust period jammed the key](blocks/handover-jams-the-key.md)
 - [`block` gave the token to any listener, and signed the root that it named](blocks/block-trusts-any-listener.md)
 - [A node refused its own time as a timestamp](blocks/own-time-is-misdated.md)
@@ -141,6 +142,9 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [A node that was away threw out the fresh blocks before a misdated handover](trust/blocks-before-a-misdated-handover.md)
 - [A read error between two failed writes cost both copies of the validators](trust/both-copies-of-the-validators-torn.md)
 - [A clock that had been ahead since the start was only suspected](trust/clock-ahead-since-the-start.md)
+- [A key got two records, and signed a number twice](trust/key-gets-two-records.md)
+- [The library guide's steps let a key sign two handovers with one number](trust/guide-signs-two-handovers.md)
+- [A key signed past its own handover, and then a rival of it](trust/key-signs-past-its-handover.md)
 - [A clock that was once ahead lengthened trust, and spoiled `network current`](trust/clock-once-ahead.md)
 - [A clock that had been ahead left a node stuck after it was set](trust/clock-was-ahead.md)
 - [A clock that was once ahead hid a second chain](trust/clock-once-ahead-hides-two-chains.md)
@@ -602,6 +606,8 @@ Commands, backups, RPC and `/status`.
 - [With `state` linked to another disk, the alerts measured the wrong one](operating/linked-store-wrong-disk.md)
 - [`init` left a state if it could not write the network file](operating/failed-init-leaves-a-state.md)
 - [Four calls answered where they should have failed, or gave a default](operating/answers-that-should-be-errors.md)
+- [A mounted secret was copied to the data volume](operating/mounted-key-is-copied.md)
+- [A start destroyed the right `node.key`](operating/start-destroys-the-node-key.md)
 - [A backup could link the files of another store](operating/backup-links-another-store.md)
 - [A backup took a dead disk for bad sectors, and copied zeros for hours](operating/backup-of-a-dead-disk.md)
 - [A node that kept losing ground never said that it was stuck](operating/losing-ground-in-silence.md)

@@ -112,14 +112,24 @@ impl SignedHeader {
         Self { header, signatures: sign_digest(header.digest(), keys), next_validators: Vec::new() }
     }
 
-    /// Makes `header` a handover to `next_validators`, and signs it with each of `keys`.
-    pub fn sign_handover(
-        header: Header,
-        next_validators: Vec<Address>,
-        keys: &[SecretKey],
-    ) -> Self {
+    /// `header` with no signatures yet. It hands over to `next_validators`, if there are any, which changes its hash.
+    pub fn unsigned(header: Header, next_validators: Vec<Address>) -> Self {
         let header = Header { next_validators: validators_hash(&next_validators), ..header };
-        Self { next_validators, ..Self::sign(header, keys) }
+        Self { next_validators, ..Self::sign(header, &[]) }
+    }
+
+    /// The same header, signed by `keys` alone. No record guards them.
+    pub fn signed_by(self, keys: &[SecretKey]) -> Self {
+        Self { signatures: Self::sign(self.header, keys).signatures, ..self }
+    }
+
+    /// [`Self::unsigned`] and [`Self::signed_by`] in one.
+    #[deprecated(
+        note = "it signs another header than it is given, so a key's record misses the signature. \
+                Use `Proposal::handover` and `larkspur::signing::Signers`"
+    )]
+    pub fn sign_handover(header: Header, next: Vec<Address>, keys: &[SecretKey]) -> Self {
+        Self::unsigned(header, next).signed_by(keys)
     }
 
     /// Whether its `block_hash` is that of an Ethereum access list, whose size no header gives.

@@ -122,7 +122,7 @@ fn a_header_from_before_a_reset_is_refused_although_the_id_state_and_validators_
 #[test]
 fn a_handover_is_trusted_only_with_the_distinct_validators_that_it_names() {
     let [a, b] = network(2).validators[..] else { panic!() };
-    let handover = |next| SignedHeader::sign_handover(HEADER, next, &keys(1));
+    let handover = |next| SignedHeader::unsigned(HEADER, next).signed_by(&keys(1));
     assert!(network(1).trust(handover(vec![a, b])).unwrap().is_handover());
     for (named, sent) in
         [(vec![a], vec![b]), (vec![a], vec![]), (vec![], vec![a]), (vec![a, a], vec![a, a])]

@@ -11,9 +11,11 @@ use alloy_primitives::{Address, B256, Bytes, Signature, TxKind, U256, bytes, kec
 use anyhow::{Result, anyhow, ensure};
 use larkspur::changes::{Change, Changes};
 use larkspur::proposals::{Proposal, ProposalError, State};
+use larkspur::signing::{Consent, Signers};
 use larkspur::{DataDir, HostedNode, Settings, dump};
 use larkspur_chain::{AccountState, Genesis, Network, SecretKey, SignedHeader, address_of};
 use larkspur_evm::Code;
+use larkspur_validator::Record;
 use revm::context::TxEnv;
 use revm::database::{CacheDB, DBErrorMarker};
 use revm::primitives::hardfork::SpecId;
@@ -31,7 +33,7 @@ const COUNTER: Bytes = bytes!("675f546001015f55005f5260086018f3");
 
 fn main() -> Result<()> {
     let dir = tempfile::tempdir()?;
-    let (validator, alice) = (larkspur_net::random_key(), larkspur_net::random_key());
+    let (validator, alice) = (new_validator(dir.path())?, larkspur_net::random_key());
     let (network, founder) = found_network(&dir.path().join("founder"), &validator, &alice)?;
 
     // Our node has an empty folder, and gets the state from its peer.
@@ -69,9 +71,18 @@ fn main() -> Result<()> {
 }
 
 /// Stands in for consensus. A real one has other validators check the block, and gathers their signatures.
-fn commit(node: &HostedNode, proposal: &Proposal, validator: &SecretKey) -> Result<()> {
-    let header = SignedHeader::sign(proposal.header(now_ms()?)?, &[*validator]);
-    Ok(node.commit(proposal, header, Vec::new())?)
+fn commit(node: &HostedNode, proposal: &Proposal, validator: &Signers) -> Result<()> {
+    let unsigned = SignedHeader::unsigned(proposal.header(now_ms()?)?, Vec::new());
+    Ok(node.commit(proposal, validator.sign(unsigned, Consent::default())?, Vec::new())?)
+}
+
+/// What `larkspur key new` does: a key, and the record that keeps it from signing one number twice.
+fn new_validator(dir: &Path) -> Result<Signers> {
+    let (key, record) = (larkspur_net::random_key(), dir.join("validator.signed"));
+    std::fs::write(&record, Record::new(address_of(&key), 0).to_text())?;
+    let mut signers = Signers::default();
+    signers.add(key, record)?;
+    Ok(signers)
 }
 
 /// Runs `transactions` on `parent`, and proposes what they change as block `number`.
@@ -191,10 +202,10 @@ fn sign(key: &SecretKey, nonce: u64, to: TxKind, wei: u64, input: Bytes) -> Sign
 /// What `larkspur network new` and `larkspur init` do, and a first block: no node joins at the genesis.
 fn found_network(
     dir: &Path,
-    validator: &SecretKey,
+    validator: &Signers,
     rich: &SecretKey,
 ) -> Result<(Network, HostedNode)> {
-    let validators = address_of(validator);
+    let validators = validator.addresses()[0];
     let mut network = Network::parse(&format!(
         "id = {CHAIN_ID}\nroot_interval = '1m'\nretained_roots = 128\nvalidators = ['{validators}']"
     ))?;

@@ -493,7 +493,7 @@ impl Proposal {
         if !next_validators.is_empty() && self.node.network.trust_period.is_none() {
             return Err(ProposalError::NoTrustPeriod);
         }
-        Ok(SignedHeader::sign_handover(self.header(timestamp_ms)?, next_validators, &[]))
+        Ok(SignedHeader::unsigned(self.header(timestamp_ms)?, next_validators))
     }
 
     /// [`Self::header`], dated after the wait if no timestamp is given.

@@ -11,8 +11,10 @@ use alloy_trie::TrieAccount;
 use alloy_trie::root::{state_root_unhashed, storage_root_unhashed};
 use larkspur::changes::{self, COMMITMENT_ADDRESS, Change, Changes};
 use larkspur::proposals::{MAX_PROPOSALS, Proposal, ProposalError, State};
+use larkspur::signing::{Consent, SignError, Signers};
 use larkspur::{DataDir, HostedNode, Reason, Settings};
 use larkspur_chain::{AccountChange, AccountState, Block, MAX_BLOCK_BYTES, SignedHeader};
+use larkspur_validator::{Record, Refusal};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -340,4 +342,28 @@ fn a_command_that_names_the_data_folder_finds_a_hosted_node_while_that_serves_ht
     assert_eq!(report["state"], "syncing");
     drop(node);
     assert!(String::from_utf8(status().stderr).unwrap().contains("no node is running"));
+}
+
+#[test]
+fn signers_note_the_very_handover_that_they_sign_and_so_sign_no_second_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let datadir = DataDir::from(dir.path());
+    drop(common::genesis(&datadir.state()));
+    let network = larkspur_chain::Network {
+        trust_period: Some(Duration::from_secs(u32::MAX.into())),
+        ..common::network()
+    };
+    let settings = Settings { listen: "127.0.0.1:0".parse().unwrap(), ..Settings::default() };
+    let node = HostedNode::start(network, datadir, settings).unwrap();
+    let (key, record) = (common::validator(), dir.path().join("record"));
+    std::fs::write(&record, Record::new(larkspur_chain::address_of(&key), 0).to_text()).unwrap();
+    let mut signers = Signers::default();
+    signers.add(key, record).unwrap();
+
+    let (proposal, date_ms) = (head(&node).propose(&balance(USER, 1)).unwrap(), now_ms());
+    let sign =
+        |heir| signers.sign(proposal.handover(date_ms, vec![heir]).unwrap(), Consent::default());
+    let first = sign(USER).unwrap();
+    assert!(matches!(sign(CONTRACT), Err(SignError::Refused(_, Refusal::Handover(1)))));
+    node.commit(&proposal, first, Vec::new()).unwrap();
 }

@@ -1,9 +1,7 @@
 //! A block with its header, on its way from its maker through its signers to a node.
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{
-    ChunkList, Chunking, SecretKey, Signature, SignedHeader, Untrusted, validators_hash,
-};
+use larkspur_chain::{Signature, SignedHeader, Untrusted, validators_hash};
 use serde::{Deserialize, Serialize};
 
 /// The parameters of `larkspur_submitBlock`.
@@ -14,7 +12,7 @@ pub struct BlockFile {
     pub header: Bytes,
     /// The encoded block.
     pub block: Bytes,
-    /// Of the block's [`ChunkList`]. A block of one chunk needs none.
+    /// Of the block's [`ChunkList`](larkspur_chain::ChunkList). A block of one chunk needs none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub chunk_signatures: Vec<Signature>,
 }
@@ -47,37 +45,19 @@ impl BlockFile {
         }
         Ok(signed)
     }
-
-    /// Signs the header and the chunks with those of `keys` that have not yet. Their records must have allowed it.
-    pub fn sign(mut self, keys: &[SecretKey]) -> Result<Self, BadBlockFile> {
-        let signed = add_signatures(self.checked_header()?, keys);
-        self.header = alloy_rlp::encode(&signed).into();
-        if Chunking::of(&signed.header).is_used() {
-            for signature in ChunkList::sign(&signed.header, &self.block, keys).signatures {
-                if !self.chunk_signatures.contains(&signature) {
-                    self.chunk_signatures.push(signature);
-                }
-            }
-        }
-        Ok(self)
-    }
 }
 
 /// Decodes a header that is to be signed.
 pub fn decode_header(rlp: &[u8]) -> Result<SignedHeader, BadBlockFile> {
     let signed: SignedHeader = alloy_rlp::decode_exact(rlp).map_err(BadBlockFile::NoHeader)?;
-    // The list is what the signer is shown, and only the hash is signed.
-    if validators_hash(&signed.next_validators) != signed.header.next_validators {
-        return Err(BadBlockFile::OtherValidators);
-    }
+    check_header(&signed)?;
     Ok(signed)
 }
 
-/// Signs a header with `keys`, whose records must have allowed it.
-pub fn add_signatures(mut signed: SignedHeader, keys: &[SecretKey]) -> SignedHeader {
-    // Signing is deterministic, and a header that one validator has signed twice is not trusted.
-    let ours = SignedHeader::sign(signed.header, keys).signatures;
-    signed.signatures.retain(|signature| !ours.contains(signature));
-    signed.signatures.extend(ours);
-    signed
+/// Fails unless a header lists the validators that it hands over to. The signer is shown the list, and signs only its hash.
+pub fn check_header(signed: &SignedHeader) -> Result<(), BadBlockFile> {
+    if validators_hash(&signed.next_validators) != signed.header.next_validators {
+        return Err(BadBlockFile::OtherValidators);
+    }
+    Ok(())
 }

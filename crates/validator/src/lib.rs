@@ -4,5 +4,5 @@
 mod block_file;
 mod record;
 
-pub use block_file::{BadBlockFile, BlockFile, add_signatures, decode_header};
+pub use block_file::{BadBlockFile, BlockFile, check_header, decode_header};
 pub use record::{BadRecord, Consent, Record, Refusal};

@@ -2,7 +2,7 @@
 //!
 //! No node can always tell that its disk is an old copy, or that another node has confirmed a block. The record needs
 //! neither. For each genesis a key only goes forward: to a higher number, in the same epoch or in one that it has not
-//! left. All else takes a person's [`Consent`], and no consent makes it sign a rival of a handover.
+//! left. All else takes a person's [`Consent`], and no consent makes it sign a rival of a handover, or go past one.
 //! journal/no-record-no-signature.md has the reasons.
 
 use std::cmp::Reverse;
@@ -39,11 +39,27 @@ struct Signed {
     /// The hashes of the handovers that the key has signed in this epoch.
     #[serde(default)]
     handovers: BTreeSet<B256>,
+    /// The highest number that the key has signed in this epoch, if a person has let it go back from there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    went_back_from: Option<u64>,
 }
 
 impl Signed {
     fn has_epoch_of(&self, header: &Header) -> bool {
         (self.genesis, self.handover) == (header.genesis, header.handover)
+    }
+
+    fn highest(&self) -> u64 {
+        self.went_back_from.unwrap_or(self.number)
+    }
+
+    /// Whether a node would halt that saw `header`, of this epoch, beside something that the key has signed.
+    fn halts_beside(&self, header: &Header) -> bool {
+        let has_ended_epoch = self.handovers.contains(&self.hash);
+        // Release 0.4.0 let a key go past its handover. That key may go on, but never back to the handover's number.
+        let may_meet_handover = !self.handovers.is_empty() && header.number < self.number;
+        let is_rival_handover = header.is_handover() && header.number <= self.highest();
+        header.hash() != self.hash && (has_ended_epoch || may_meet_handover || is_rival_handover)
     }
 }
 
@@ -97,11 +113,11 @@ pub enum Refusal {
          blocks that this one replaces, add --sign-below {1}"
     )]
     Below(u64, B256),
-    /// The header is a rival of that block, and one of the two is a handover.
+    /// The header cannot be in one chain with that block, and one of the two is a handover.
     #[error(
-        "has signed block {0}, and this block is its rival. One of the two is a handover, so a node that saw \
-         both would halt, and no flag allows it. Submit the first (`larkspur block` makes it again from the \
-         same changes), or run `larkspur network restart`"
+        "has signed block {0}, and this block cannot be in one chain with it. One of the two is a handover, so a \
+         node that saw both would halt, and no flag allows it. Submit the first (`larkspur block` makes it again \
+         from the same changes), or run `larkspur network restart`"
     )]
     Handover(u64),
 }
@@ -159,12 +175,23 @@ impl Record {
     pub fn add(&mut self, header: &Header, consent: Consent<'_>) -> Result<(), Refusal> {
         self.check(header, consent)?;
         let hash = header.hash();
-        let mut handovers = self.entry_for(header).cloned().unwrap_or_default().handovers;
+        let own = self.entry_for(header).cloned().unwrap_or_default();
+        let went_back_from = Some(own.highest()).filter(|highest| *highest > header.number);
+        let mut handovers = own.handovers;
         if header.is_handover() {
             handovers.insert(hash);
         }
         let Header { genesis, handover, epoch, number, timestamp_ms, .. } = *header;
-        let signed = Signed { genesis, handover, epoch, number, hash, timestamp_ms, handovers };
+        let signed = Signed {
+            genesis,
+            handover,
+            epoch,
+            number,
+            hash,
+            timestamp_ms,
+            handovers,
+            went_back_from,
+        };
         self.epochs.retain(|it| !it.has_epoch_of(header));
         self.epochs.insert(0, signed);
         let mut networks = BTreeSet::new();
@@ -187,18 +214,15 @@ impl Record {
             return Ok(());
         };
         let own = self.entry_for(header);
+        if let Some(own) = own.filter(|own| own.halts_beside(header)) {
+            return Err(Refusal::Handover(own.highest()));
+        }
         let is_same_epoch = last.has_epoch_of(header);
         let is_later_epoch = own.is_none() && header.epoch >= last.epoch;
         if header.hash() == last.hash
             || (header.number > last.number && (is_same_epoch || is_later_epoch))
         {
             return Ok(());
-        }
-        if let Some(own) = own.filter(|own| own.hash != header.hash())
-            && (own.handovers.contains(&own.hash)
-                || (header.is_handover() && header.number <= own.number))
-        {
-            return Err(Refusal::Handover(own.number));
         }
         let (given_up, refusal) = if is_same_epoch && header.number == last.number {
             (consent.instead_of, Refusal::Second(last.number, last.hash))

@@ -148,3 +148,35 @@ fn a_thousand_epochs_on_one_network_do_not_make_a_key_forget_another() {
     }
     assert_eq!(record.add(&block(4), ALONE), Err(Refusal::Below(5, block(5).hash())));
 }
+
+#[test]
+fn a_key_signs_nothing_after_its_own_handover_in_the_epoch_that_this_ends() {
+    let hash = handover(10).hash();
+    let both = Consent { instead_of: &[hash], sign_below: &[hash] };
+    for later in [block(11), handover(11), block(500)] {
+        for consent in [ALONE, both] {
+            assert_eq!(after(&[handover(10)]).add(&later, consent), Err(Refusal::Handover(10)));
+        }
+    }
+}
+
+#[test]
+fn a_key_that_has_gone_back_signs_no_handover_in_the_place_of_a_block_that_it_gave_up() {
+    let mut record = after(&[block(10)]);
+    record.add(&block(8), Consent { sign_below: &[block(10).hash()], ..ALONE }).unwrap();
+    record.add(&block(9), ALONE).unwrap();
+    let mut record = Record::parse(record.to_text().as_bytes(), KEY).unwrap();
+    assert_eq!(record.add(&handover(10), ALONE), Err(Refusal::Handover(10)));
+    assert_eq!(record.add(&handover(11), ALONE), Ok(()));
+}
+
+#[test]
+fn a_key_that_an_earlier_release_let_past_its_handover_goes_on_and_never_back() {
+    let last = block(11);
+    let text = json!([{ "genesis": last.genesis, "handover": last.handover, "number": 11,
+        "hash": last.hash(), "timestamp_ms": 0, "handovers": [handover(10).hash()] }]);
+    let mut record = Record::parse_beside(text.to_string().as_bytes(), KEY).unwrap();
+    let consent = Consent { sign_below: &[last.hash()], ..ALONE };
+    assert_eq!(record.add(&block(10), consent), Err(Refusal::Handover(11)));
+    assert_eq!(record.add(&block(12), ALONE), Ok(()));
+}

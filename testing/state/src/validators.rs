@@ -122,7 +122,7 @@ impl Validators {
     pub fn sign_in_epoch(&self, header: Header, hands_over: bool) -> TrustedHeader {
         let epoch = header.epoch;
         let next = if hands_over { self.addresses(epoch + 1) } else { Vec::new() };
-        let signed = SignedHeader::sign_handover(header, next, &self.quorum(&header));
+        let signed = SignedHeader::unsigned(header, next).signed_by(&self.quorum(&header));
         self.trust(signed).expect("more than two thirds have signed")
     }
 

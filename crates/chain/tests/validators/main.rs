@@ -32,7 +32,7 @@ fn network() -> Network {
 fn header(before: Header, number: u64, signer: u8, next: Option<u8>) -> SignedHeader {
     let header = Header { number, ..before.child(number, B256::ZERO, &[]) };
     let next = next.iter().map(|byte| address_of(&key(*byte))).collect();
-    SignedHeader::sign_handover(header, next, &[key(signer)])
+    SignedHeader::unsigned(header, next).signed_by(&[key(signer)])
 }
 
 /// Key 1 hands over to key 2 at header 10, which hands over to key 3 at 50, which signs 60.
@@ -60,7 +60,7 @@ fn restored(history: &ValidatorHistory, network: Network) -> ValidatorHistory {
 /// The same header with another time, signed by key 1.
 fn dated(signed: &SignedHeader, timestamp_ms: u64) -> SignedHeader {
     let header = Header { timestamp_ms, ..signed.header };
-    SignedHeader::sign_handover(header, signed.next_validators.clone(), &[key(1)])
+    SignedHeader::unsigned(header, signed.next_validators.clone()).signed_by(&[key(1)])
 }
 
 /// `signed` as a store gives it back, whoever has signed it.

@@ -202,7 +202,8 @@ fn a_network_file_with_one_wrong_bit_in_its_handovers_is_refused() {
 fn a_handover_that_is_dated_back_is_passed_from_file_to_file_for_its_whole_trust_period() {
     let in_office = header(Header::default(), 90, 1, None);
     let dated_back = Header { timestamp_ms: 1, ..in_office.header.child(91, B256::ZERO, &[]) };
-    let handover = SignedHeader::sign_handover(dated_back, vec![address_of(&key(2))], &[key(1)]);
+    let handover =
+        SignedHeader::unsigned(dated_back, vec![address_of(&key(2))]).signed_by(&[key(1)]);
     let mut follower = history(network(), &[]);
     take(&mut follower, &in_office, 90);
     take(&mut follower, &handover, 91);
@@ -237,7 +238,8 @@ fn a_network_file_passes_on_very_many_handovers() {
     let (mut history, mut last) = (history(network(), &[]), Header::default());
     for _ in 0..1_000 {
         let next = vec![address_of(&key(1))];
-        let handover = SignedHeader::sign_handover(last.child(1, B256::ZERO, &[]), next, &[key(1)]);
+        let handover =
+            SignedHeader::unsigned(last.child(1, B256::ZERO, &[]), next).signed_by(&[key(1)]);
         take(&mut history, &handover, 1);
         last = handover.header;
     }

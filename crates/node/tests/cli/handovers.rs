@@ -133,7 +133,7 @@ fn the_first_network_file_joins_from_a_later_one_after_many_handovers_of_the_lar
     for number in 2..=LAST {
         let next = if number < LAST { set.clone() } else { Vec::new() };
         let child = last.child(Now::unix_ms().max(last.timestamp_ms + 1), last.root, &block);
-        let signed = SignedHeader::sign_handover(child, next, &keys[..171]);
+        let signed = SignedHeader::unsigned(child, next).signed_by(&keys[..171]);
         let header = Bytes::from(alloy_rlp::encode(&signed));
         let answer = first.call("larkspur_submitBlock", json!([header, block]));
         assert!(answer["result"].is_string(), "{answer}");

@@ -7,6 +7,7 @@ use std::process::{Command, Output, Stdio};
 
 use alloy_primitives::hex;
 use larkspur_chain::{Header, SignedHeader};
+use larkspur_validator::BlockFile;
 use serde_json::json;
 
 use crate::handovers::extend;
@@ -113,8 +114,52 @@ fn a_key_in_a_read_only_folder_signs_only_with_a_record_that_can_be_written() {
         |line: String| with_read_only_keys(&format!("\"$0\" {line} --key keys/a.key")).unwrap();
     assert_refused(&run(sign(1, 0)), "Read-only");
     fs::copy(place.path("keys/a.key.signed"), place.path("record")).unwrap();
+    // The folder may be writable another time, and its record would then allow block 1 again.
+    assert_refused(&run(sign(1, 0) + " --record record"), "must not have two");
+    fs::remove_file(place.path("keys/a.key.signed")).unwrap();
     assert!(run(sign(1, 0) + " --record record").status.success());
     assert_refused(&run(sign(1, 1) + " --record record"), "has signed block 1");
+}
+
+#[test]
+fn a_node_key_that_is_mounted_from_the_same_file_system_gets_no_copy() {
+    let place = Place::new();
+    for datadir in ["secrets", "data"] {
+        place.output(&format!("key enode --datadir {datadir} --at 127.0.0.1:1"));
+    }
+    let with_mounted_key = |line: &str| {
+        let script = format!("mount --bind secrets/node.key data/node.key && {line}");
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", &script]);
+        command.arg(env!("CARGO_BIN_EXE_larkspur")).current_dir(place.path(".")).output()
+    };
+    if !with_mounted_key("true").is_ok_and(|it| it.status.success()) {
+        return skip("a mount namespace");
+    }
+    let has_started =
+        "until \"$0\" status --datadir data; do kill -0 $! || exit 1; sleep 0.1; done";
+    let ran = with_mounted_key(&format!(
+        "{{ \"$0\" {} & {has_started}; kill $!; wait $!; }}",
+        crate::RUN
+    ));
+    assert!(ran.as_ref().unwrap().status.success(), "{ran:?}");
+    assert!(!place.path("data/node.larkspur-key").exists());
+}
+
+#[test]
+fn a_round_without_a_key_is_repeated_though_the_parents_clock_was_ahead() {
+    let (place, _node) = network();
+    make_block(&place, &json!([]), "");
+    let mut file: BlockFile =
+        serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
+    let mut parent = file.checked_header().unwrap();
+    parent.header.timestamp_ms += 3_600_000;
+    file.header = alloy_rlp::encode(parent).into();
+    place.write("block.json", &serde_json::to_string(&file).unwrap());
+    place.write("block.json", &place.output("sign block.json --key a.key --key b.key"));
+    place.output(crate::validating::SUBMIT);
+    let round = || place.output("block changes.json --datadir data");
+    assert_eq!(round(), round());
 }
 
 #[test]

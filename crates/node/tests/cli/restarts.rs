@@ -52,7 +52,8 @@ fn submit_dated(place: &Place, node: &Running, timestamp_ms: u64) {
     let header = Header { timestamp_ms, ..header };
     let keys = ["a.key", "b.key"]
         .map(|name| fs::read_to_string(place.path(name)).unwrap().trim().parse().unwrap());
-    let reply = node.submit(&SignedHeader::sign_handover(header, next_validators, &keys), &block);
+    let reply =
+        node.submit(&SignedHeader::unsigned(header, next_validators).signed_by(&keys), &block);
     assert!(reply["error"].is_null(), "{reply}");
 }
 

@@ -574,7 +574,7 @@ fn of_more_handovers_than_should_be_in_memory_an_opening_reads_the_newest() {
     let mut blocks = Chain::new(39).blocks(0..40);
     let validators = vec![Default::default(); 200];
     for saved in &mut blocks {
-        saved.signed = SignedHeader::sign_handover(saved.signed.header, validators.clone(), &[]);
+        saved.signed = SignedHeader::unsigned(saved.signed.header, validators.clone());
     }
     store.reader().save_blocks(&blocks).unwrap();
     let header_bytes = alloy_rlp::encode(&blocks[39].signed).len() as u64;

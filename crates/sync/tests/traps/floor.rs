@@ -166,7 +166,7 @@ fn a_node_that_has_lost_its_handovers_keeps_the_blocks_after_them() {
     joiner.crash();
     let [first, heir] = [1, 2].map(|byte| SecretKey::from_secret_bytes([byte; 32]).unwrap());
     let handover =
-        SignedHeader::sign_handover(*chain.headers[1], vec![address_of(&heir)], &[first]);
+        SignedHeader::unsigned(*chain.headers[1], vec![address_of(&heir)]).signed_by(&[first]);
     let after = handover.header.child(0, chain.headers[2].root, &chain.blocks[2]);
     for signed in [handover.clone(), SignedHeader::sign(after, &[heir])] {
         let header = joiner.engine.chain().validators().verify(signed, 0).unwrap();

@@ -139,7 +139,8 @@ fn a_handover_in_the_second_chain_halts_a_follower_and_does_not_cost_it_its_bloc
         let last = chain.head().clone();
         sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
         let heirs = vec![address_of(&chain.validator)];
-        let signed = SignedHeader::sign_handover(*chain.headers[number], heirs, &[chain.validator]);
+        let signed =
+            SignedHeader::unsigned(*chain.headers[number], heirs).signed_by(&[chain.validator]);
         hear_of(&mut joiner, &chain, &chain.network.trust(signed).unwrap());
         assert!(!joiner.engine.chain().is_abandoned(&last));
         assert_halts_at(&mut joiner, &chain, &last);

@@ -41,7 +41,7 @@ impl History {
             let heir = self.0.len() + 2;
             let next = Vec::from_iter((self.0.len() < HANDOVERS).then(|| address_of(&key(heir))));
             let header = parent.child(mark, parent.root, &[]);
-            self.0.push(SignedHeader::sign_handover(header, next, &[key(signer)]));
+            self.0.push(SignedHeader::unsigned(header, next).signed_by(&[key(signer)]));
             signer = heir;
         }
         self
@@ -185,7 +185,7 @@ fn a_header_from_the_future_does_not_make_the_next_handover_a_second_history() {
     hear(&mut joiner, &chain, SignedHeader::sign(stray, &[key(1)]));
 
     let (end, heir) = (head.child(100_000, head.root, &[]), vec![address_of(&key(2))]);
-    let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
+    let handover = SignedHeader::unsigned(end, heir).signed_by(&[key(1)]);
     let next = handover.header.child(100_001, head.root, &[]);
     hear(&mut joiner, &chain, handover);
     hear(&mut joiner, &chain, SignedHeader::sign(next, &[key(2)]));
@@ -197,7 +197,7 @@ fn a_set_that_dates_its_handover_in_the_future_is_followed_and_is_not_trusted_fo
     let chain = Chain::new();
     let (mut joiner, first) = (synced(&chain), **chain.head());
     let (end, heir) = (first.child(u64::MAX, first.root, &[]), vec![address_of(&key(2))]);
-    let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
+    let handover = SignedHeader::unsigned(end, heir).signed_by(&[key(1)]);
     let send = |exchange: &mut Exchange| {
         if matches!(exchange.request, Request::GetHandovers { first: 0, .. }) {
             exchange.response = Response::Handovers(vec![handover.clone()]);
@@ -290,7 +290,7 @@ fn away_during_a_misdated_handover() -> (Chain, Joiner, Vec<(SignedHeader, Bytes
         let header = parent.child(timestamp_ms, chain.head().root, &block);
         let next = if number == 3 { vec![address_of(&key(2))] } else { Vec::new() };
         let signer = key(if number <= 3 { 1 } else { 2 });
-        blocks.push((SignedHeader::sign_handover(header, next, &[signer]), block));
+        blocks.push((SignedHeader::unsigned(header, next).signed_by(&[signer]), block));
     }
     (chain, joiner, blocks)
 }

@@ -212,7 +212,7 @@ fn a_follower_that_is_killed_before_it_has_saved_a_handover_takes_the_next_block
         let root = chain.headers.pop().unwrap().root;
         let header = parent.child(0, root, chain.blocks.last().unwrap());
         let heirs = heirs.iter().map(address_of).collect();
-        let signed = SignedHeader::sign_handover(header, heirs, &[signer]);
+        let signed = SignedHeader::unsigned(header, heirs).signed_by(&[signer]);
         chain.headers.push(validators.verify(signed, 0).unwrap());
         validators.record(chain.head(), 0, Duration::ZERO);
     };

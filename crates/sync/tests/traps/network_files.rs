@@ -155,7 +155,7 @@ fn an_older_file_of_the_same_chain_costs_no_confirmed_block_beside_a_peer_that_i
     let older = Network { trust_period: Some(Duration::from_secs(1_000)), ..chain.network.clone() };
     let first_key = SecretKey::from_secret_bytes([1; 32]).unwrap();
     let heirs = vec![address_of(&new_key())];
-    let handover = SignedHeader::sign_handover(*chain.headers[1], heirs, &[first_key]);
+    let handover = SignedHeader::unsigned(*chain.headers[1], heirs).signed_by(&[first_key]);
     let handover = older.trust(handover).unwrap();
     let mut history = ValidatorHistory::new(Arc::new(older.clone()));
     history.record(&handover, 0, Duration::ZERO);
@@ -189,7 +189,7 @@ fn a_file_from_just_before_a_handover_costs_a_node_whose_clock_is_slow_no_confir
     let handover = chain.headers[1].child(105_000, chain.headers[2].root, &chain.blocks[2]);
     let first_key = SecretKey::from_secret_bytes([1; 32]).unwrap();
     let handover =
-        SignedHeader::sign_handover(handover, vec![address_of(&new_key())], &[first_key]);
+        SignedHeader::unsigned(handover, vec![address_of(&new_key())]).signed_by(&[first_key]);
     let third = handover.header.child(106_000, chain.headers[3].root, &chain.blocks[3]);
     for signed in [handover.clone(), SignedHeader::sign(third, &[new_key()])] {
         let header = joiner.engine.chain().validators().verify(signed, joiner.unix_ms).unwrap();
@@ -278,7 +278,7 @@ fn so_does_damage_that_brings_back_one_with_more_handovers_and_later_dates() {
     for number in 1..=4 {
         let header = last.child(number as u64, chain.headers[number].root, &chain.blocks[number]);
         let heirs = vec![address_of(&key(number + 1))];
-        let signed = SignedHeader::sign_handover(header, heirs, &[key(number)]);
+        let signed = SignedHeader::unsigned(header, heirs).signed_by(&[key(number)]);
         last = joiner.engine.chain().validators().verify(signed, joiner.unix_ms).unwrap();
         submit(&mut joiner, &chain, last.clone()).unwrap();
     }

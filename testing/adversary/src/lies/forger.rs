@@ -119,7 +119,7 @@ fn usurp(
     replica: &Replica,
     rng: &mut SeededRng,
 ) -> SignedHeader {
-    let handover = SignedHeader::sign_handover(header, vec![address_of(&own_key())], &[]);
+    let handover = SignedHeader::unsigned(header, vec![address_of(&own_key())]);
     SignedHeader { signatures: resign(handover.header, real, replica, rng).signatures, ..handover }
 }
 

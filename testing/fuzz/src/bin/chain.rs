@@ -23,7 +23,7 @@ static SIGNED: LazyLock<(Network, SignedHeader)> = LazyLock::new(|| {
     network.genesis = Some(Genesis::new(7, 1, Default::default()));
     let header = Header { network: 7, genesis: network.genesis_hash(), ..Header::default() };
     let handover =
-        SignedHeader::sign_handover(header, network.validators[1..].to_vec(), &keys[..3]);
+        SignedHeader::unsigned(header, network.validators[1..].to_vec()).signed_by(&keys[..3]);
     (network, handover)
 });
 

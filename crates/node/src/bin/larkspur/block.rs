@@ -105,14 +105,14 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let redated =
         |(hash, timestamp_ms)| redated(header, hash, timestamp_ms, &args.signing.instead_of);
     let header = if args.signing.keys.is_empty() {
-        as_noted(header, &parent, &datadir.last_block(), redated)
+        as_noted(header, &datadir.last_block(), redated)
     } else {
         signers.last_in_epoch_of(&header)?.into_iter().find_map(redated).unwrap_or(header)
     };
-    let keys = signers.record(&header)?;
-    let unsigned = SignedHeader::sign_handover(header, args.next_validators, &[]);
-    note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
-    print_block(&BlockFile::new(&unsigned, block).sign(&keys)?)
+    let unsigned = BlockFile::new(&SignedHeader::unsigned(header, args.next_validators), block);
+    let file = signers.sign_block(unsigned, args.signing.consent())?;
+    note!("made block {} with root {root}; signatures: {}", header.number, args.signing.keys.len());
+    print_block(&file)
 }
 
 /// `new` with this date, if that gives this `hash`. So a round that has failed can be repeated, and gives the same block.
@@ -130,17 +130,12 @@ fn redated(new: Header, hash: B256, timestamp_ms: u64, given_up: &[B256]) -> Opt
 }
 
 /// A proposer that has no key has no record either, and keeps the last date in the file `note`. That guards nothing.
-/// So a wrong date in it is dropped, and a folder that cannot be written does without it.
-fn as_noted(
-    new: Header,
-    parent: &Header,
-    note: &Path,
-    redated: impl Fn((B256, u64)) -> Option<Header>,
-) -> Header {
+/// So a date from the future is dropped, and a folder that cannot be written does without it.
+fn as_noted(new: Header, note: &Path, redated: impl Fn((B256, u64)) -> Option<Header>) -> Header {
     let mut header = new;
     if let Ok((hash, timestamp_ms, tried_ms)) =
         serde_json::from_slice(&fs::read(note).unwrap_or_default())
-        && (parent.timestamp_ms..=new.timestamp_ms).contains(&timestamp_ms)
+        && timestamp_ms <= new.timestamp_ms
         && new.timestamp_ms.saturating_sub(tried_ms) <= MAX_RETRY_PAUSE_MS
     {
         header = redated((hash, timestamp_ms)).unwrap_or(new);

@@ -1,8 +1,7 @@
 //! Network files: reading one, and `larkspur network`, which writes them.
 
-use std::fs::{self, Permissions};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -10,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use alloy_primitives::Address;
 use anyhow::{Context, Result, ensure};
 use larkspur::supervisor::read_validators;
-use larkspur::{sync_name, units};
+use larkspur::units;
 use larkspur_chain::{Network, TrustedHeader};
 use larkspur_net::NodeUrl;
 use larkspur_store::OsFileSystem;
@@ -80,24 +79,11 @@ impl Output {
     }
 }
 
-/// The file keeps its mode and its owner. The draft gets a name that nothing has, since the folder is the operator's.
 pub(crate) fn replace(path: &Path, text: &str) -> io::Result<()> {
-    // The umask applies to these, as it does to any new file.
-    let permissions = Permissions::from_mode(0o666);
-    let mut draft =
-        tempfile::Builder::new().permissions(permissions).tempfile_in(path.with_file_name("."))?;
-    if let Ok(old) = fs::metadata(path) {
-        // Only root may give a file away, but its owner may choose among its own groups.
-        if fchown(&draft, Some(old.uid()), Some(old.gid())).is_err() {
-            fchown(&draft, None, Some(old.gid())).ok();
-            note!("warning: {} cannot keep both its owner and its group", path.display());
-        }
-        draft.as_file().set_permissions(old.permissions())?;
+    if !larkspur::replace_operators_file(path, text)? {
+        note!("warning: {} cannot keep both its owner and its group", path.display());
     }
-    draft.write_all(text.as_bytes())?;
-    draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    sync_name(path)
+    Ok(())
 }
 
 #[derive(clap::Args)]

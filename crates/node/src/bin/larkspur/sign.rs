@@ -2,11 +2,11 @@
 
 use alloy_primitives::{Bytes, hex};
 use anyhow::{Context, Result};
-use larkspur_chain::{SecretKey, SignedHeader, address_of};
-use larkspur_validator::{BlockFile, add_signatures, decode_header};
+use larkspur::signing::Signers;
+use larkspur_chain::SignedHeader;
+use larkspur_validator::{BlockFile, decode_header};
 
 use crate::block::{print_block, read_json};
-use crate::signed::Signers;
 
 #[derive(clap::Args)]
 #[command(mut_arg("keys", |keys| keys.required(true)))]
@@ -21,34 +21,32 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let signers = args.signing.read()?;
+    let (signers, consent) = (args.signing.read()?, args.signing.consent());
     if args.input.starts_with("0x") {
         let header = decode_header(&hex::decode(&args.input).context("the header is not in hex")?)?;
-        let keys = record(signers, &header)?;
-        let signed = alloy_rlp::encode(add_signatures(header, &keys));
-        return crate::print(format!("{}\n", Bytes::from(signed)));
+        let signed = signers.sign(header, consent)?;
+        show(&signers, &signed);
+        return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))));
     }
     let file: BlockFile = read_json(args.input.as_ref())?;
-    let keys = record(signers, &file.checked_header()?)?;
-    print_block(&file.sign(&keys)?)
+    let file = signers.sign_block(file, consent)?;
+    show(&signers, &decode_header(&file.header)?);
+    print_block(&file)
 }
 
-/// Records the header for the `signers`, and shows what each signs.
-fn record(signers: Signers<'_>, signed: &SignedHeader) -> Result<Vec<SecretKey>> {
+/// Shows what each of the `signers` has signed.
+fn show(signers: &Signers, signed: &SignedHeader) {
     let header = signed.header;
-    let keys = signers.record(&header)?;
-    for key in &keys {
+    for address in signers.addresses() {
         note!(
-            "signed header {} of network {} (genesis {}), with root {}, as {}",
+            "signed header {} of network {} (genesis {}), with root {}, as {address}",
             header.number,
             header.network,
             header.genesis,
             header.root,
-            address_of(key)
         );
     }
     if header.is_handover() {
         note!("it hands over to these validators: {:?}", signed.next_validators);
     }
-    Ok(keys)
 }

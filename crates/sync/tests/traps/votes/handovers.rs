@@ -6,7 +6,7 @@ use super::*;
 fn handover_at(timestamp_ms: u64, chain: &Chain) -> TrustedHeader {
     let header = Header { timestamp_ms, ..*chain.headers[2] };
     let heirs = vec![address_of(&chain.validator)];
-    let signed = SignedHeader::sign_handover(header, heirs, &[chain.validator]);
+    let signed = SignedHeader::unsigned(header, heirs).signed_by(&[chain.validator]);
     TrustedHeader::of_own_disk(signed.clone(), signed.header.hash())
 }
 
@@ -53,8 +53,8 @@ fn a_rival_handover_from_the_future_halts_the_node_only_once_its_date_has_come()
 fn a_handover_with_a_wrong_root_is_refused_and_halts_nothing_by_itself() {
     let (mut joiner, chain) = with_a_trust_period();
     let wrong = Header { root: B256::repeat_byte(1), ..*chain.headers[2] };
-    let signed =
-        SignedHeader::sign_handover(wrong, vec![address_of(&chain.validator)], &[chain.validator]);
+    let signed = SignedHeader::unsigned(wrong, vec![address_of(&chain.validator)])
+        .signed_by(&[chain.validator]);
     let wrong = TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
     assert_eq!(submit(&mut joiner, &chain, wrong), Err(Rejection::WrongRoot));
     (2..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());

@@ -245,8 +245,9 @@ fn a_block_by_other_validators_than_its_parent_leaves_in_office_is_never_written
     let trusted =
         |signed: SignedHeader| TrustedHeader::of_own_disk(signed.clone(), signed.header.hash());
     let first = *signed_again(&joiner, &chain, 1);
-    let handover =
-        trusted(SignedHeader::sign_handover(first, vec![address_of(&heir)], &[chain.validator]));
+    let handover = trusted(
+        SignedHeader::unsigned(first, vec![address_of(&heir)]).signed_by(&[chain.validator]),
+    );
     submit(&mut joiner, &chain, handover.clone()).unwrap();
 
     // The chain stands still, and the retired key dates its block long before the handover.

@@ -223,7 +223,7 @@ fn below_a_saved_handover() -> (Joiner, Chain) {
     let old = joiner.disk.copy();
     (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     let heirs = vec![address_of(&chain.validator)];
-    let signed = SignedHeader::sign_handover(*chain.headers[4], heirs, &[chain.validator]);
+    let signed = SignedHeader::unsigned(*chain.headers[4], heirs).signed_by(&[chain.validator]);
     submit(&mut joiner, &chain, chain.network.trust(signed).unwrap()).unwrap();
     joiner.validators = Some(joiner.engine.chain().validators().to_record());
     joiner.restart(|disk| {
