@@ -1,5 +1,7 @@
 # No answer, no vote
 
+Partly overturned: [only a hash from a named peer is an answer now](only-a-hash-is-an-answer.md). The part on the operator's ticket stands.
+
 ## The problem
 
 [Asking before voting](asking-before-voting.md) had three ways round it, and each could confirm a second block of one number:

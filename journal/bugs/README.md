@@ -130,6 +130,14 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A round could not be repeated once the key's folder was read-only](blocks/read-only-record-bars-a-round.md)
 - [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md)
 - [A key that missed a handover signs a number below its highest](blocks/key-missed-a-handover.md)
+- [A node confirmed blocks on the answers of peers that did not hold their parent](blocks/witness-believed-on-a-number.md)
+- [A stranger made a node with an old disk vote, and ended `go-on`](blocks/stranger-was-a-witness.md)
+- [After its store was reopened, a node took an old answer for a new one](blocks/old-answer-counted.md)
+- [The only bootnode voted from an old disk](blocks/only-bootnode-votes.md)
+- [The first block after a restart of the network was never confirmed](blocks/restart-is-never-confirmed.md)
+- [A healed peer, and a new peer with `--plain-snap`, did not count as witnesses](blocks/sound-peers-did-not-count.md)
+- [`go-on` ended too early before planned work, and outlasted a clock that was set back](blocks/go-on-ended-wrongly.md)
+- [A halted node said that it confirms blocks](blocks/halted-node-said-it-votes.md)
 
 ## Trust
 

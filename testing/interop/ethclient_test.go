@@ -126,5 +126,5 @@ func TestGethsTypesReadWhatMonitoringToolsAsk(tt *testing.T) {
 	peer := peers[0]
 	t.equal("the peer",
 		[]any{peer.ID, peer.Enode, peer.Name, peer.Caps, peer.Network.RemoteAddress, peer.Network.Inbound},
-		[]any{first.ID, first.Enode, first.Name, []string{"lark/3", "snap/1"}, first.ListenAddr, false})
+		[]any{first.ID, first.Enode, first.Name, []string{"lark/4", "snap/1"}, first.ListenAddr, false})
 }

@@ -39,7 +39,14 @@ func (n *node) goesBy(sent int64, what string, cmd *exec.Cmd) bool {
 }
 
 // askBlock has `block` make an empty block, whose root is that of its parent.
-func (n *node) askBlock() bool { return n.goesBy(now(), "block", n.emptyBlock()) }
+// A peer that never gets the node's blocks cannot vouch for them, so a node that has only such a peer is given its operator's word.
+func (n *node) askBlock() bool {
+	if n.goesBy(now(), "block", n.emptyBlock()) {
+		return true
+	}
+	s, _ := n.status()
+	return s.Voting == "no_witness" && n.hearsDeafPeer() && n.takesWord(number(s)) && n.goesBy(now(), "block", n.emptyBlock())
+}
 
 func (n *node) emptyBlock() *exec.Cmd {
 	cmd := n.command("block", "-")

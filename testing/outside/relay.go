@@ -63,6 +63,7 @@ type relay struct {
 	isOneWay       bool        // the server hears nothing of the joiner's blocks, and so stays behind
 	isDown, isHeld atomic.Bool // it hangs up; it lets messages wait
 	hasSentHeader  atomic.Bool
+	connections    atomic.Int32 // that it carries now
 	isFound        bool         // the joiner has it in `peers.txt`, so it has none of a static peer's privileges
 	move           atomic.Int32 // see gangs.go
 	bytesPerSecond atomic.Int64 // if it is set, the pace of what the joiner gets
@@ -108,6 +109,8 @@ func (l *link) add(server *node, r *relay) *relay {
 		}
 		defer up.Close()
 		if down := shakeLark(conn, key, nil, version); down != nil {
+			r.connections.Add(1)
+			defer r.connections.Add(-1)
 			shared := &connection{pings: make(chan *atomic.Int64, 1000)}
 			go l.pass(down, up, r, true, shared)
 			l.pass(up, down, r, false, shared)
@@ -177,7 +180,7 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 		case id == getBlocks && (l.isWithheld() || l.barred[id].Load()) && decode[[]uint64](message)[3] == 0:
 			// A peer without blocks still answers a request for a header alone. It is asked for one that it cannot have.
 			message = encode(decode[[]uint64](message)[0], uint64(math.MaxInt64), uint64(1), uint64(0))
-		case asks && id != getHandovers && id != getAncestors && l.isWithheld(), l.barred[id].Load():
+		case asks && id != getHandovers && id != getAncestors && id != getTip && l.isWithheld(), l.barred[id].Load():
 			continue
 		case asks && lies:
 			message = l.atAnotherRoot(message)

@@ -38,6 +38,11 @@ func swarm() {
 	for _, n := range nodes[1:] {
 		n.start()
 	}
+	// They name only the bootnode, so they find each other again but cannot answer for each other's blocks.
+	for _, n := range nodes[1:] {
+		n.until("votes", "it does not vote without the only peer that it names", func(s status) bool { return s.Voting == "no_witness" })
+	}
+	nodes[1].until("votes", "it takes its operator's word", func(s status) bool { return nodes[1].takesWord(number(s)) })
 	allGoOn(c, nodes[1:], "recovers", "a restart of all, without the bootnode")
 	c.halt.Lock()
 	for _, n := range nodes[1:] {

@@ -147,12 +147,12 @@ func (n *node) takesWord(number uint64) bool {
 	return found && n.command(append(args, "--ticket", strings.TrimSpace(ticket))...).Run() == nil
 }
 
-// hearsDeafPeer tells whether the node waits for its witnesses' answers while one of its peers never gets its blocks.
+// hearsDeafPeer tells whether the node waits for its witnesses' answers while it is connected to a peer that never gets its blocks.
 func (n *node) hearsDeafPeer() bool {
 	for r := range n.oneWayRelays.Range {
-		if !r.(*relay).isDown.Load() {
+		if r := r.(*relay); !r.isDown.Load() && r.connections.Load() > 0 {
 			s, ok := n.status()
-			return ok && s.Voting == "with_witness"
+			return ok && (s.Voting == "with_witness" || s.Voting == "no_witness")
 		}
 	}
 	return false

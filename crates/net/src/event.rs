@@ -60,6 +60,8 @@ pub struct PeerInfo {
     pub lark: bool,
     /// Whether it speaks lark/3 or later, and so can be asked for headers by hash.
     pub lark_3: bool,
+    /// Whether it speaks lark/4 or later, and so can be asked where its chain ends.
+    pub lark_4: bool,
     /// Whether it speaks a version of eth that carries access lists.
     pub access_lists: bool,
     /// Whether snap/2 is spoken in place of snap/1.

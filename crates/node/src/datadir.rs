@@ -91,7 +91,7 @@ impl DataDir {
     }
 
     /// Where good peers are listed, for the next start.
-    pub(crate) fn peers(&self) -> PathBuf {
+    pub fn peers(&self) -> PathBuf {
         self.0.join("peers.txt")
     }
 

@@ -32,7 +32,7 @@ impl Now {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gap {
     Pause,
-    /// Only the wall clock shows it. That was set, or the whole machine was suspended.
+    /// Only the wall clock shows it. That was set forward or back, or the whole machine was suspended.
     OfWallClock,
 }
 
@@ -54,7 +54,7 @@ impl Clock {
     pub(crate) fn advance(&mut self, now: Now) -> Duration {
         let last = self.last.replace(now).unwrap_or(now);
         let elapsed = now.monotonic.saturating_sub(last.monotonic);
-        let by_wall_clock = Duration::from_millis(now.unix_ms.saturating_sub(last.unix_ms));
+        let by_wall_clock = Duration::from_millis(now.unix_ms.abs_diff(last.unix_ms));
         self.gap = if elapsed > self.idle_time + LISTENING {
             Some(Gap::Pause)
         } else {

@@ -25,6 +25,9 @@ pub(crate) const LATE_ROOTS: u32 = 2;
 /// it dialled at the same time have connected by then.
 pub(crate) const LISTENING: Duration = Duration::from_secs(2);
 
+/// How long a witness has to answer, and a submitted block waits for that or for its parent.
+pub(crate) const ANSWER_WAIT: Duration = Duration::from_secs(5);
+
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
 pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 
@@ -65,10 +68,10 @@ pub struct Config {
     pub packed: bool,
     /// Whether blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,
-    /// How many other nodes the operator and the network file name. With any, it hears from a peer before it votes or answers.
+    /// How many other nodes the operator and the network file name. They are its witnesses. With any, it also hears from a peer before it answers.
     pub named_peers: usize,
-    /// Whether an earlier run has met peers. If it names none, it then listens for those for a moment before it votes.
-    pub remembers_peers: bool,
+    /// How many peers an earlier run has saved. If it names none, one of these must answer before its first vote.
+    pub remembered_peers: usize,
     /// The hashes of the node's own blocks that the operator gives up.
     pub give_up_blocks: Vec<B256>,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
@@ -93,7 +96,7 @@ impl Config {
             packed: true,
             roll_forward: RollForward::default(),
             named_peers: 0,
-            remembers_peers: false,
+            remembered_peers: 0,
             give_up_blocks: Vec::new(),
             seed: rand::random(),
         }

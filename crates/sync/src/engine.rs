@@ -150,8 +150,8 @@ impl Engine {
         self.share_heal();
         self.rebuild_nodes();
         self.advance_store();
-        self.ask_witnesses();
         self.finish_submissions();
+        self.consult_witnesses();
         self.review_readiness();
         self.fetch_links();
         self.prefer_nearest();
@@ -275,7 +275,9 @@ impl Engine {
                     peer.set_handshake_time(time);
                 }
             }
-            (Event::Named(peer), _) => self.chain.witnesses_mut().on_named(peer),
+            (Event::Witness { peer, speaks_lark_4 }, _) => {
+                self.chain.witnesses_mut().add(peer, speaks_lark_4);
+            }
             (Event::GoOn(number, answer), _) => {
                 answer.send(self.chain.go_on_from(number)).ok();
             }

@@ -38,8 +38,14 @@ pub enum Event {
     HandshakeTime(PeerId, Duration),
     /// A peer has connected that speaks snap/2 in place of snap/1. It can be asked for access lists, and not for trie nodes.
     ConnectedBySnap2(PeerId, Connection),
-    /// A peer that has connected is one of the [named](crate::Config::named_peers) ones.
-    Named(PeerId),
+    /// A peer that has connected may answer for a vote: it is [named](crate::Config::named_peers), or is
+    /// [remembered](crate::Config::remembered_peers) by a node that names none.
+    Witness {
+        /// Its connection.
+        peer: PeerId,
+        /// Whether it can be asked where its chain ends.
+        speaks_lark_4: bool,
+    },
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer has broken the protocol as described, in a message that the engine was not given. It may have gone.

@@ -43,19 +43,20 @@ impl Protocol {
     pub fn versions(self) -> &'static [u64] {
         match self {
             Self::Eth => &eth::VERSIONS,
-            Self::Lark => &[1, 2, 3],
+            Self::Lark => &[1, 2, 3, 4],
             Self::Snap => &[1, 2],
         }
     }
 
     /// How many ids `version` takes on a connection. That can never change, since the ids of the next
-    /// protocol follow them. So lark/2 and lark/3 take more than they have messages for.
+    /// protocol follow them. So lark/2 and later take more than they have messages for.
     pub fn ids(self, version: u64) -> u8 {
         match (self, version) {
             (Self::Eth, _) => eth::messages(version),
             (Self::Lark, 1) => Self::LARK_MESSAGES,
             (Self::Lark, 2) => 40,
-            (Self::Lark, _) => 64,
+            (Self::Lark, 3) => 64,
+            (Self::Lark, _) => 72,
             (Self::Snap, 1) => Self::SNAP_MESSAGES,
             (Self::Snap, _) => 10,
         }
@@ -141,6 +142,7 @@ pub(crate) enum Subject {
     Outlines,
     Handovers,
     Ancestors,
+    Tip,
     AccessLists(Encoding),
 }
 
@@ -162,6 +164,7 @@ impl Subject {
             | Self::Outlines
             | Self::Handovers
             | Self::Ancestors
+            | Self::Tip
             | Self::AccessLists(_) => None,
         }
     }
@@ -197,7 +200,7 @@ const SNAP: &[(u8, Code)] = &[
     (9, Code::Response(Subject::AccessLists(Encoding::Snap))),
 ];
 
-/// The messages of lark. Those from 15 on are lark/2's, and those from 40 on lark/3's.
+/// The messages of lark. Those from 15 on are lark/2's, those from 40 on lark/3's, and those from 64 on lark/4's.
 const LARK: &[(u8, Code)] = &[
     (0, Code::Status),
     (1, Code::Headers),
@@ -229,6 +232,8 @@ const LARK: &[(u8, Code)] = &[
     (41, Code::Response(Subject::Ancestors)),
     (42, Code::Request(Subject::NamedDiffs)),
     (48, Code::Compress),
+    (64, Code::Request(Subject::Tip)),
+    (65, Code::Response(Subject::Tip)),
 ];
 
 /// The messages of eth that are ours to ask and answer, each with its code.
@@ -275,7 +280,7 @@ impl Raw {
         self.payload.len().max(stated().unwrap_or(0))
     }
 
-    /// Whether it is a request for blocks, chunks, access lists or handovers, which are not read from the store.
+    /// Whether it is a request for blocks, chunks, access lists, handovers or the tip, which are not read from the store.
     pub fn asks_for_blocks(&self) -> bool {
         matches!(
             self.open(),
@@ -285,6 +290,7 @@ impl Raw {
                         | Subject::Chunks
                         | Subject::AccessLists(_)
                         | Subject::Handovers
+                        | Subject::Tip
                 ),
                 _
             ))
@@ -294,7 +300,7 @@ impl Raw {
     /// Whether it is one of lark's requests that name no root, which a node may answer before it has synced.
     pub fn may_ask_a_joiner(&self) -> bool {
         use Subject::{
-            Ancestors, Blocks, Chunks, Codes, NamedDiffs, NamedNodes, Outlines, Piece, Trees,
+            Ancestors, Blocks, Chunks, Codes, NamedDiffs, NamedNodes, Outlines, Piece, Tip, Trees,
         };
         let Ok((Code::Request(subject), _)) = self.open() else { return false };
         matches!(
@@ -308,6 +314,7 @@ impl Raw {
                 | Blocks
                 | Chunks
                 | Ancestors
+                | Tip
         )
     }
 

@@ -175,6 +175,13 @@ pub enum Request {
         /// The soft limit. It says [how many](Request::ancestor_count) are wanted.
         bytes: u64,
     },
+    /// Where the peer's chain ends, by lark/4.
+    GetTip {
+        /// The number of the block that the asker would vote for.
+        number: u64,
+        /// The soft limit, which has no effect.
+        bytes: u64,
+    },
     /// The access lists of Ethereum blocks, by eth/71 or snap/2. See [`Request::access_lists`].
     GetAccessLists {
         /// The hash of each block.
@@ -218,6 +225,7 @@ impl Request {
             | Self::GetOutlines { .. }
             | Self::GetHandovers { .. }
             | Self::GetAncestors { .. }
+            | Self::GetTip { .. }
             | Self::GetAccessLists { .. } => None,
         }
     }
@@ -254,6 +262,7 @@ impl Request {
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAncestors { bytes, .. }
+        | Self::GetTip { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes
     }
@@ -267,7 +276,7 @@ impl Request {
             Self::GetTrieDiffs { sketches, .. } | Self::GetNamedDiffs { sketches, .. } => {
                 limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)
             }
-            Self::GetHandovers { .. } => 2 * limit + MAX_HANDOVER_BYTES,
+            Self::GetHandovers { .. } | Self::GetTip { .. } => 2 * limit + MAX_HANDOVER_BYTES,
             // A header after a restart of the network is sent whole, in under 250 bytes.
             Self::GetAncestors { bytes, .. } => 250 * (Self::ancestor_count(*bytes) + 1),
             // A list cannot be cut, and no header says how large it is.
@@ -322,6 +331,7 @@ impl Request {
         | Self::GetOutlines { bytes, .. }
         | Self::GetHandovers { bytes, .. }
         | Self::GetAncestors { bytes, .. }
+        | Self::GetTip { bytes, .. }
         | Self::GetAccessLists { bytes, .. }) = self;
         *bytes = limit;
     }
@@ -362,6 +372,7 @@ impl Request {
             | Self::GetBlocks { .. }
             | Self::GetChunks { .. }
             | Self::GetAncestors { .. }
+            | Self::GetTip { .. }
             | Self::GetHandovers { .. } => unreachable!("a request without a list is short"),
         }
     }
@@ -383,6 +394,7 @@ impl Request {
             Self::GetOutlines { .. } => Subject::Outlines,
             Self::GetHandovers { .. } => Subject::Handovers,
             Self::GetAncestors { .. } => Subject::Ancestors,
+            Self::GetTip { .. } => Subject::Tip,
             Self::GetAccessLists { .. } => Subject::AccessLists(encoding),
         };
         Raw::build(Code::Request(subject), 0, |out| {
@@ -431,6 +443,7 @@ impl Request {
                 }
                 Self::GetChunks { wanted, .. } => wanted.encode(out),
                 Self::GetHandovers { first, .. } => first.encode(out),
+                Self::GetTip { number, .. } => number.encode(out),
                 Self::GetAncestors { block, .. } => {
                     block.number.encode(out);
                     block.hash.encode(out);
@@ -520,6 +533,7 @@ impl Request {
             Subject::Handovers => {
                 Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
             }
+            Subject::Tip => Self::GetTip { number: fields.item()?, bytes: fields.item()? },
             Subject::Ancestors => Self::GetAncestors {
                 block: BlockRef { number: fields.item()?, hash: fields.item()? },
                 bytes: fields.item()?,

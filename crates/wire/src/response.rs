@@ -12,6 +12,7 @@ use larkspur_chain::{
 };
 use larkspur_trie::{Kind, Leaves, NodeName, Tree};
 
+use crate::Tip;
 use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
@@ -75,6 +76,8 @@ pub enum Response {
     Handovers(Vec<SignedHeader>),
     /// Consecutive headers, oldest first. The last is that of the block that was asked for.
     Ancestors(Vec<Header>),
+    /// Where the sender's chain ends, and its header with the number that was asked about, if it has one.
+    Tip(Tip, Option<Box<SignedHeader>>),
     /// Encoded access lists in the order asked for. No bytes say that the sender lacks that one.
     AccessLists(Vec<Bytes>),
 }
@@ -113,6 +116,7 @@ impl Response {
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
             Request::GetAncestors { .. } => Self::Ancestors(Vec::new()),
+            Request::GetTip { .. } => Self::Tip(Tip::Unknown, None),
             Request::GetAccessLists { .. } => Self::AccessLists(Vec::new()),
         }
     }
@@ -175,6 +179,7 @@ impl Response {
             Self::Chunks(chunks) => chunks.indices.is_empty(),
             Self::Handovers(handovers) => handovers.is_empty(),
             Self::Ancestors(headers) => headers.is_empty(),
+            Self::Tip(tip, header) => *tip == Tip::Unknown && header.is_none(),
             Self::AccessLists(lists) => lists.iter().all(|list| list.is_empty()),
         }
     }
@@ -194,6 +199,7 @@ impl Response {
             Self::Chunks(chunks) => chunks.bytes(),
             Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
             Self::Ancestors(headers) => headers.len() * PACKED_HEADER_BYTES,
+            Self::Tip(_, header) => header.as_ref().map_or(0, Encodable::length),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -221,6 +227,7 @@ impl Response {
             Self::Chunks(chunks) => (Subject::Chunks, 0, chunks.chunks.len()),
             Self::Handovers(_) => (Subject::Handovers, 0, 0),
             Self::Ancestors(_) => (Subject::Ancestors, 0, 0),
+            Self::Tip(..) => (Subject::Tip, 0, 0),
             Self::AccessLists(lists) => (Subject::AccessLists(encoding), 0, lists.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
@@ -246,6 +253,12 @@ impl Response {
                     let mut packed = Vec::new();
                     pack_headers(headers, &mut packed);
                     packed.as_slice().encode(out);
+                }
+                Self::Tip(tip, header) => {
+                    tip.put(out);
+                    if let Some(header) = header {
+                        header.encode(out);
+                    }
                 }
                 Self::AccessLists(lists) => put_access_lists(lists, out),
             }
@@ -288,6 +301,10 @@ impl Response {
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
             Subject::Ancestors => {
                 Self::Ancestors(unpack_headers(fields.string()?, MAX_ANCESTORS).ok_or(Malformed)?)
+            }
+            Subject::Tip => {
+                let tip = Tip::read(fields.list()?)?;
+                Self::Tip(tip, fields.take(1, Reader::item)?.pop().map(Box::new))
             }
             Subject::AccessLists(_) => {
                 Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {

@@ -4,7 +4,7 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{BlockRef, ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeName, Path, Span, Tree};
 use larkspur_wire::{
-    Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response,
+    Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response, Tip,
     WantedChunks,
 };
 use proptest::collection::vec;
@@ -105,6 +105,7 @@ fn requests() -> impl Strategy<Value = Request> {
             5 if bytes % 2 == 0 => {
                 Request::GetAncestors { block: BlockRef { number: !bytes, hash: root }, bytes }
             }
+            5 if bytes % 4 == 1 => Request::GetTip { number: !bytes, bytes },
             5 => Request::GetHandovers { first: !bytes, bytes },
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
         },
@@ -150,7 +151,15 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         let indices = (0..MAX_CHUNKS).rev().step_by(3).take(chunks.len()).collect();
         Response::Chunks(Chunks { number, indices, chunks, list })
     });
+    let tip = (0..4usize, any::<u64>(), keys(), option::of(headers())).prop_map(
+        |(kind, number, hash, header)| {
+            let at = Tip::At(BlockRef { number, hash });
+            let tips = [Tip::Unknown, at, Tip::Restarted(hash), Tip::Empty(hash)];
+            Response::Tip(tips[kind], header.map(Box::new))
+        },
+    );
     prop_oneof![
+        tip,
         chunks,
         accounts,
         storage,

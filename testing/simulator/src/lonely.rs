@@ -11,11 +11,15 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::courted::FIRST_COURTED_SEED;
+use crate::links::End;
 use crate::millis;
 use crate::setup::{Fault, Kind, Setup, own_rng};
 
 /// The networks of the seeds from this one up to the courted ones are lonely.
 pub(crate) const FIRST_LONELY_SEED: u64 = 2_000_000_000_000;
+
+/// From this one up to the cramped ones, the validator's node names some of its peers.
+pub(crate) const FIRST_WITNESSED_SEED: u64 = 2_400_000_000_000;
 
 /// From this one on they are cramped too.
 pub(crate) const FIRST_CRAMPED_SEED: u64 = 2_500_000_000_000;
@@ -29,6 +33,20 @@ impl Setup {
 
     pub(crate) fn is_cramped(&self) -> bool {
         self.is_lonely() && self.seed >= FIRST_CRAMPED_SEED
+    }
+
+    /// Whether the first joiner names the machine at `end`: that is every other honest peer that speaks lark.
+    pub(crate) fn is_named(&self, end: End) -> bool {
+        let End::Peer(index) = end else { return false };
+        let peer = &self.peers[index];
+        (FIRST_WITNESSED_SEED..FIRST_CRAMPED_SEED).contains(&self.seed)
+            && index % 2 == 0
+            && peer.lark
+            && peer.behaviour == Behaviour::Honest
+    }
+
+    pub(crate) fn named_peers(&self) -> usize {
+        (0..self.peers.len()).filter(|index| self.is_named(End::Peer(*index))).count()
     }
 
     /// Makes the first joiner a validator's node, and takes its peers away a few times.

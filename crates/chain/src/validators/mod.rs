@@ -84,6 +84,11 @@ impl ValidatorHistory {
         self.known.seen_ms.max(self.network.epoch().timestamp_ms)
     }
 
+    /// The network file that it began from.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
     /// A network file that names the newest validators, and has the last page of the handovers.
     pub fn current_network(&self) -> Network {
         let epoch = self.epoch();

@@ -142,6 +142,7 @@ impl<'a> Handshake<'a> {
             lark,
             access_lists: layout.version(Protocol::Eth) >= Some(eth::ACCESS_LISTS_VERSION),
             lark_3: layout.version(Protocol::Lark) >= Some(3),
+            lark_4: layout.version(Protocol::Lark) >= Some(4),
             snap_2: layout.version(Protocol::Snap) == Some(2),
             inbound: self.inbound,
             began,

@@ -332,7 +332,8 @@ mod tests {
         assert_eq!(with(&[("lark", 1), ("snap", 1)]).framing(), Framing::Gcm);
         assert_eq!(with(&[("lark", 2), ("snap", 1)]).framing(), Framing::Gcm);
         assert_eq!(with(&[("lark", 3), ("snap", 1)]).framing(), Framing::Gcm);
-        assert_eq!(with(&[("lark", 4), ("snap", 1)]).framing(), Framing::Snappy);
+        assert_eq!(with(&[("lark", 4), ("snap", 1)]).framing(), Framing::Gcm);
+        assert_eq!(with(&[("lark", 5), ("snap", 1)]).framing(), Framing::Snappy);
         let old = Hello { version: 4, capabilities: Capability::all(Protocol::Snap), ..ours() };
         assert_eq!(Layout::agree(&ours(), &old).framing(), Framing::Plain);
     }

@@ -54,7 +54,7 @@ fn a_lark_message_of_a_later_release_is_ignored() {
     let node = Node::start(config());
     let mut client = Client::connect(&node, &random_key(), &[Protocol::Lark, Protocol::Snap]);
     client.send_raw(&Gossip::Status { network: 1 }.encode());
-    assert_eq!(node.connected().1.protocols, ["lark/3", "snap/1"]);
+    assert_eq!(node.connected().1.protocols, ["lark/4", "snap/1"]);
     let known = Gossip::Headers(Vec::new()).encode();
     client.send_raw(&Raw { code: Protocol::Lark.ids(3) - 1, ..known.clone() });
     client.send_raw(&known);

@@ -130,8 +130,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     }
 }
 
-/// The nodes that are named besides the one with `key`. Peers that were only met do not count: a
-/// network of one node must go on after its visitors have left.
+/// The nodes that are named besides the one with `key`.
 pub(super) fn named_peers(
     network: &Network,
     settings: &Settings,

@@ -1,14 +1,15 @@
 //! Keeps a list of good peers on disk, so that a restart does not depend on the bootnodes. The node's own
 //! record is kept too, since others take a new one only if it has a higher number.
 //!
-//! The list is only a hint. Its records are signed, one that is damaged is skipped, and a failure
+//! A node that names no peer asks those of the list before its first vote. The records are signed, one that is damaged is skipped, and a failure
 //! to read or write it is no failure of the node.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
-use larkspur_net::{Enr, NetworkHandle};
+use larkspur_net::{Enr, NetworkHandle, NodeId};
 use larkspur_store::OsFileSystem;
 use larkspur_wire::Subnet;
 
@@ -25,6 +26,12 @@ const MAX_PAUSE: Duration = Duration::from_secs(60);
 pub(super) fn load(path: &Path) -> Vec<String> {
     let bytes = fs::read(path).unwrap_or_default();
     String::from_utf8_lossy(&bytes).lines().map(str::to_owned).collect()
+}
+
+/// The nodes that `records` are of.
+pub(super) fn ids(records: &[String]) -> BTreeSet<NodeId> {
+    let records = records.iter().filter_map(|record| record.parse::<Enr>().ok());
+    records.map(|record| record.node_id().raw().into()).collect()
 }
 
 pub(super) fn load_own(path: &Path) -> Option<Enr> {
@@ -51,8 +58,11 @@ pub(super) fn save_periodically(datadir: &DataDir, shared: &Shared, net: &Networ
         if shared.is_stopping() {
             return;
         }
-        pause = (2 * pause).min(MAX_PAUSE);
         save(path, topped_up(net.known_peers(), &saved), &mut saved);
+        // The first peer is saved soon, since a node that remembers none votes from any disk.
+        if !saved.is_empty() {
+            pause = (2 * pause).min(MAX_PAUSE);
+        }
         let subnets = net.tried_subnets().iter().map(Subnet::to_string).collect();
         save(subnets_path, subnets, &mut saved_subnets);
     }

@@ -181,8 +181,10 @@ impl Node {
         let log = log.map_err(StartError::RequestLog)?;
         let named = config::named_peers(&network, &settings, key);
         let known_peers = known_peers::load(&datadir.peers());
+        let witnesses =
+            if named.is_empty() { known_peers::ids(&known_peers) } else { named.clone() };
         let config = larkspur_sync::Config {
-            remembers_peers: known_peers.iter().any(|record| !record.is_empty()),
+            remembered_peers: if named.is_empty() { witnesses.len() } else { 0 },
             named_peers: named.len(),
             ..config::engine(&network, &settings)
         };
@@ -222,7 +224,7 @@ impl Node {
         };
         let net = larkspur_net::NetworkHandle::start(
             config,
-            router(shared.clone(), server.clone(), named),
+            router(shared.clone(), server.clone(), witnesses),
         )?;
 
         let node = Self {
@@ -351,14 +353,14 @@ impl Drop for Node {
 fn router(
     shared: Arc<Shared>,
     server: Arc<Server>,
-    named: BTreeSet<NodeId>,
+    witnesses: BTreeSet<NodeId>,
 ) -> impl Fn(larkspur_net::Event) + Send + Sync {
     move |event| match event {
         larkspur_net::Event::Connected { peer, info } => {
             server.on_connected(peer, &info);
             shared.inbox.on_connected(peer, &info);
-            if named.contains(&info.node) {
-                shared.tell(larkspur_sync::Event::Named(peer));
+            if info.lark && witnesses.contains(&info.node) {
+                shared.tell(larkspur_sync::Event::Witness { peer, speaks_lark_4: info.lark_4 });
             }
         }
         larkspur_net::Event::Disconnected { peer, breach, .. } => {

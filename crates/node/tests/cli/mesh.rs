@@ -132,6 +132,9 @@ fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
     drop(bootnode);
     let last = hosts.pop().unwrap().restart(&place);
     last.wait_until_meshed_at(1);
+    // The bootnode was the only peer that could answer for its vote.
+    last.wait_until("has no witness", |status| status["voting"] == "no_witness");
+    last.machine.enter(|| place.go_on(&format!("data{}", last.number), 1));
     submit_block_to(&last);
     hosts.iter().for_each(|host| host.wait_until_meshed_at(2));
 }

@@ -199,6 +199,7 @@ fn a_mistyped_address_is_refused_wherever_it_would_be_signed_or_trusted() {
 fn a_proof_names_a_slot_in_full_only_if_it_was_given_in_32_bytes() {
     let (place, node) = network();
     set_balance(&place, "data", KEPT, 10);
+    node.wait_for_block(1);
     let slots = ["0x".to_owned(), "0x01".to_owned(), format!("0x{:063}", 1)];
     let proofs = &node.call("eth_getProof", json!([KEPT, slots]))["result"]["storageProof"];
     assert_eq!([&proofs[0]["key"], &proofs[1]["key"]], ["0x0", "0x1"]);

@@ -3,9 +3,10 @@
 //!
 //! A node *votes* when a block is made from its folder, and when it confirms a block that nothing shows to be in
 //! the chain. Its disk may be an old copy. So it does not vote for a number that it knows the validators to have
-//! passed, and if it was given peers, only while it has [word](super::witnesses) from them. A stale root does not keep it from voting: a
+//! passed, and if it has [witnesses](super::witnesses), only while one vouches for its chain. A stale root does not keep it from voting: a
 //! chain that has stood still must be able to go on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -13,8 +14,7 @@ use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 use larkspur_store::Highest;
 use larkspur_wire::PeerId;
 
-use super::Chain;
-use super::witnesses::Word;
+use super::{Chain, Offer, Witnesses};
 use crate::config::{Config, LATE_ROOTS, LISTENING, REPLY_TIMEOUT};
 
 /// How a node stands to the validators.
@@ -24,7 +24,7 @@ pub enum CatchUp {
     CaughtUp,
     /// The validators have got as far as this number, and it has not.
     Behind(u64),
-    /// It was given peers, and none has told it where the network is since it started, was paused or was cut off.
+    /// It has only just started, or none of its witnesses vouches for its chain.
     NotHeard,
 }
 
@@ -33,6 +33,12 @@ pub enum CatchUp {
 pub(super) struct Hearing {
     /// The age from which a head is too late to end the listening.
     late: Duration,
+    /// Whether it has listened to its peers since its start, or has none to listen to.
+    has_listened: bool,
+    /// When it first met a peer that can know more than this node has told it.
+    informed_at: Option<Duration>,
+    /// The peers that have said what they hold.
+    pub have_offered: BTreeSet<PeerId>,
     /// When the store was first opened, in Unix time.
     opened_ms: Option<u64>,
     /// It is kept even while it does not [count](Chain::counts), since our clock may be what is wrong.
@@ -44,9 +50,12 @@ pub(super) struct Hearing {
 }
 
 impl Hearing {
-    pub(super) fn new(config: &Config) -> Self {
+    pub(super) fn new(config: &Config, witnesses: &Witnesses) -> Self {
         Self {
             late: config.network.root_interval * LATE_ROOTS,
+            has_listened: !witnesses.are_needed(),
+            informed_at: None,
+            have_offered: BTreeSet::new(),
             opened_ms: None,
             highest: None,
             wrong: None,
@@ -65,10 +74,11 @@ impl Chain {
         {
             return CatchUp::Behind(reached);
         }
-        match self.witnesses.word() {
-            Word::Current => CatchUp::CaughtUp,
-            Word::Awaited | Word::Lapsed => CatchUp::NotHeard,
-        }
+        let is_vouched_for = self.witnesses.does_one_vouch()
+            && self.base().is_some_and(|base| !self.is_outclaimed(base.number));
+        let may_vote =
+            is_vouched_for || !self.witnesses.are_needed() || self.witnesses.has_operators_word();
+        if may_vote && self.has_listened() { CatchUp::CaughtUp } else { CatchUp::NotHeard }
     }
 
     /// The history of validators is kept beside the store, and so outlasts a restore of that.
@@ -101,23 +111,40 @@ impl Chain {
         }
     }
 
-    /// Whether it has word from its peers of where the network is, or needs none.
-    pub(crate) fn has_word(&self) -> bool {
-        self.witnesses.word() == Word::Current
+    pub(super) fn has_been_opened(&self) -> bool {
+        self.hearing.opened_ms.is_some()
+    }
+
+    pub(super) fn has_listened(&self) -> bool {
+        self.hearing.has_listened
+    }
+
+    pub(super) fn stop_listening(&mut self) {
+        self.hearing.has_listened = true;
+    }
+
+    pub(super) fn on_informed_peer(&mut self) {
+        self.hearing.informed_at.get_or_insert(self.witnesses.now());
+    }
+
+    /// Takes in what `peer` holds. It cannot have got from us what it says first.
+    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: &Offer) {
+        self.witnesses.on_offer(peer, offer);
+        if self.hearing.have_offered.insert(peer) && *offer != Offer::default() {
+            self.on_informed_peer();
+        }
     }
 
     /// For how long the store has been open without a word from a peer, if one is needed.
     pub(crate) fn unheard_for(&self) -> Option<Duration> {
-        let opened_ms =
-            self.hearing.opened_ms.filter(|_| self.witnesses.word() == Word::Awaited)?;
+        let opened_ms = self.hearing.opened_ms.filter(|_| !self.has_listened())?;
         Some(Duration::from_millis(self.known.unix_ms.saturating_sub(opened_ms)))
     }
 
     /// The header that must be reached before the first read, once there is one.
     pub(crate) fn head_to_reach(&self) -> Option<Header> {
         let is_fresh = |it: &Header| self.freshness.admits(it, self.known.unix_ms);
-        let has_heard = self.witnesses.word() != Word::Awaited;
-        let heard = **self.heard_head().filter(|head| has_heard && is_fresh(head))?;
+        let heard = **self.heard_head().filter(|head| self.has_listened() && is_fresh(head))?;
         let is_ahead = |it: &Header| it.number > heard.number && is_fresh(it);
         Some(self.highest().map(|highest| highest.header).filter(is_ahead).unwrap_or(heard))
     }
@@ -168,13 +195,14 @@ impl Chain {
             |base: &TrustedHeader| header.number < base.number || header.hash() == base.hash();
         if self.base().is_none_or(|base| !may_be_ours(base) && !self.is_from_future(header)) {
             self.witnesses.on_news(peer);
+            self.on_informed_peer();
         }
     }
 
-    /// Notes a header that `peer` has shown, if that is a named one and the header is from the future. Any stranger can
+    /// Notes a header that `peer` has shown, if that is a witness and the header is from the future. Any stranger can
     /// replay a misdated header, and must not halt the chain with it.
     pub(super) fn note_if_early(&mut self, peer: PeerId, signed: &SignedHeader) {
-        if self.witnesses.is_named(peer)
+        if self.witnesses.contains(peer)
             && self.is_from_future(&signed.header)
             && self.known.validators.verify(signed.clone(), self.known.unix_ms).is_ok()
         {
@@ -199,7 +227,11 @@ impl Chain {
             0 => LISTENING,
             _ => REPLY_TIMEOUT,
         };
-        self.witnesses.review(listening, self.base().is_some_and(|base| base.number == 0));
+        let now = self.witnesses.now();
+        // A node that names no peer may be all that there is of its network.
+        self.hearing.has_listened |=
+            self.hearing.informed_at.is_some_and(|at| now >= at + listening)
+                || (!self.witnesses.are_named() && now >= LISTENING);
     }
 
     /// Notes a submitted `header` whose parent is missing. It has not been checked, and so is not announced.

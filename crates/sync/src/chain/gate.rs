@@ -71,8 +71,9 @@ pub enum Barred {
     Healing(u64),
     /// The node is at this number, and would not know if the chain had gone on.
     #[error(
-        "this node has not caught up: it has not heard from a peer since it started, was paused or lost its \
-         peers. Start one of its peers. If none can be reached, and you know that the chain has not gone past \
+        "this node has not caught up: it has not heard from a peer whose chain ends at its block since it \
+         started, was paused or lost its peers. Start one of the peers that it names, or, if it names none, \
+         one in its peers.txt. If none can answer, and you know that the chain has not gone past \
          block {0}, run `larkspur go-on --datadir DIR --from {0}`"
     )]
     NotHeard(u64),

@@ -48,12 +48,11 @@ pub(crate) use self::links::DENSE_BLOCKS;
 use self::links::LinkFetcher;
 use self::notes::SavedNotes;
 pub use self::old_news::OldNews;
-pub(crate) use self::questions::Question;
-use self::questions::Questions;
 pub use self::questions::Voting;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
 use self::standing::Standing;
+pub(crate) use self::witnesses::Question;
 use self::witnesses::Witnesses;
 use crate::clock::Clock;
 use crate::config::Config;
@@ -87,7 +86,6 @@ pub(crate) struct Chain {
     links: LinkFetcher,
     hearing: Hearing,
     witnesses: Witnesses,
-    questions: Questions,
     saved_notes: SavedNotes,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
@@ -128,11 +126,7 @@ impl Chain {
             ..Standing::default()
         };
         let known = Snapshot { equivocations, standing, ..Snapshot::new(headers, validators) };
-        let witnesses = if config.network.validators.is_empty() {
-            Witnesses::new(0, false)
-        } else {
-            Witnesses::new(config.named_peers, config.remembers_peers)
-        };
+        let witnesses = Witnesses::new(config);
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
@@ -140,9 +134,8 @@ impl Chain {
             freshness,
             claims: Claims::default(),
             links: LinkFetcher::default(),
-            hearing: Hearing::new(config),
+            hearing: Hearing::new(config, &witnesses),
             witnesses,
-            questions: Questions::default(),
             saved_notes: SavedNotes::default(),
             confirmed: None,
             has_confirmed: false,
@@ -268,7 +261,11 @@ impl Chain {
         self.stop_asking_for_links(peer);
         self.claims.remove(peer);
         self.witnesses.remove(peer);
-        self.questions.remove(peer);
+        self.hearing.have_offered.remove(&peer);
+    }
+
+    pub(crate) fn witnesses(&self) -> &Witnesses {
+        &self.witnesses
     }
 
     pub(crate) fn witnesses_mut(&mut self) -> &mut Witnesses {

@@ -1,32 +1,25 @@
-//! No answer, no vote. A node that names peers writes a block that no header shows only after a witness that holds
-//! its parent has answered for its number.
+//! No answer, no vote, and only a hash is an answer. A node writes a new block only after a [witness](super::witnesses)
+//! has been asked since that block came, and has shown that its own chain ends at the block's parent or has the block.
 //!
-//! A connection outlives a cut by many seconds, and a peer announces only its newest headers. An answer to a request
-//! that was sent after the block came shows that the link was up then, and has the peer's block of that number if it had one.
-//! journal/no-answer-no-vote.md has the reasons.
+//! A connection outlives a cut by many seconds, so only such an answer shows that the link was up. Between blocks the
+//! witnesses are asked about the node's own block, which decides whether a key may sign the next.
+//! journal/only-a-hash-is-an-answer.md has the reasons.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use alloy_primitives::B256;
-use larkspur_chain::{SignedHeader, Untrusted};
-use larkspur_wire::{Encoding, PeerId, Raw, Request};
+use larkspur_chain::{BlockRef, SignedHeader, TrustedHeader, Untrusted};
+use larkspur_wire::{PeerId, Raw, Tip};
 use serde::{Deserialize, Serialize};
 
-use super::{CatchUp, Chain};
-use crate::clock::TICK;
-
-/// These requests are numbered from here, apart from all others.
-const FIRST_ID: u64 = 1 << 60;
+use super::witnesses::{Answer, Question};
+use super::{Barred, CatchUp, Chain};
 
 /// Whether a node would confirm the block after its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Voting {
-    /// It would not: it lacks a state, or blocks that the validators have signed.
+    /// It would not: it lacks a state or blocks that the validators have signed, or has halted.
     #[default]
     Behind,
-    /// It would not: it names peers, and has none to ask.
+    /// It would not: none of the peers that must answer has shown that its chain ends at this node's block.
     NoWitness,
     /// It would, once a peer has answered.
     WithWitness,
@@ -36,150 +29,151 @@ pub enum Voting {
     Alone,
 }
 
-/// What is asked for one submission.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Question {
-    /// The number of the header that is wanted.
-    pub number: u64,
-    /// The hash of the block that the peer must hold for its answer to allow a vote.
-    pub parent: B256,
-    /// How many submissions came before it.
-    pub serial: u64,
-}
-
-impl Question {
-    /// The numbers of the requests for the header, and for its parent's.
-    fn ids(self) -> [u64; 2] {
-        [0, 1].map(|part| FIRST_ID + 2 * self.serial + part)
-    }
-
-    /// Whether the answer to this will do for `other`, which came no later.
-    fn covers(self, other: Self) -> bool {
-        self.number == other.number && self.serial >= other.serial
-    }
-}
-
-/// The last question that a peer was asked. None has two open, so one that never answers is asked once.
-#[derive(Debug)]
-struct Asked {
-    question: Question,
-    at: Duration,
-    /// Which of [`Question::ids`] it has yet to answer.
-    owes: [bool; 2],
-    /// The hash of the header that it showed for the number before.
-    parent: Option<B256>,
-}
-
-impl Asked {
-    fn is_open(&self) -> bool {
-        self.owes.contains(&true)
-    }
-
-    fn has_answered(&self, question: Question) -> bool {
-        !self.is_open() && self.question.covers(question)
-    }
-}
-
-/// What each peer has been asked.
-#[derive(Debug, Default)]
-pub(super) struct Questions(BTreeMap<PeerId, Asked>);
-
-impl Questions {
-    pub(super) fn remove(&mut self, peer: PeerId) {
-        self.0.remove(&peer);
-    }
-}
-
+/// What this node answers.
 impl Chain {
-    /// The parent that a witness must show, unless it has said that it has `reached` that block.
-    fn parent_to_show(&self, question: Question, reached: u64) -> Option<B256> {
-        let is_unsaid = reached < question.number.saturating_sub(1);
-        (is_unsaid && self.witnesses.are_needed()).then_some(question.parent)
+    /// Publishes where this node's chain ends. A `pending` block is one that it is about to confirm, so no peer may be
+    /// told that the number is free.
+    pub(crate) fn publish_tip(&self, pending: Option<&TrustedHeader>) {
+        self.reader.publish_tip(self.tip(pending));
     }
 
-    /// Whether `peer` has answered `question`, and holds the parent.
-    fn vouches(&self, (peer, reached): (PeerId, u64), question: Question) -> bool {
-        self.questions.0.get(&peer).is_some_and(|asked| {
-            asked.has_answered(question)
-                && self.parent_to_show(question, reached).is_none_or(|it| asked.parent == Some(it))
-        })
-    }
-
-    /// The requests that put `question` to the witnesses. One that lacked the parent is asked again after a moment.
-    pub(crate) fn ask(&mut self, question: Question) -> Vec<(PeerId, Raw)> {
-        let now = self.witnesses.now();
-        let mut requests = Vec::new();
-        for (peer, reached) in self.witnesses.holders() {
-            let must_wait = self.questions.0.get(&peer).is_some_and(|asked| {
-                asked.is_open() || (asked.has_answered(question) && now < asked.at + TICK)
-            });
-            if must_wait || self.vouches((peer, reached), question) {
-                continue;
-            }
-            let [id, parent_id] = question.ids();
-            let request = |number, id| (peer, Request::header(number).encode(id, Encoding::Packed));
-            let needs_parent = self.parent_to_show(question, reached).is_some();
-            if needs_parent {
-                requests.push(request(question.number - 1, parent_id));
-            }
-            requests.push(request(question.number, id));
-            let asked = Asked { question, at: now, owes: [true, needs_parent], parent: None };
-            self.questions.0.insert(peer, asked);
+    fn tip(&self, pending: Option<&TrustedHeader>) -> Tip {
+        if !self.has_been_opened() || self.known.standing.follows_source || self.is_halted() {
+            return Tip::Unknown;
         }
-        requests
+        let network = self.known.validators.network();
+        let file = network.epoch();
+        let end = self.highest_known();
+        let is_at_restart = end.is_none_or(|end| Some(end.hash) == file.restarted_from);
+        let unverified = self.claimed_by_witnesses().max(self.witnesses.reached_by_another_clock());
+        if unverified > end.map_or(0, |end| end.number) {
+            return Tip::Unknown;
+        }
+        let pending = pending.filter(|header| end.is_some_and(|end| end.hash == header.parent));
+        match (end, pending) {
+            (_, Some(pending)) => Tip::At(pending.block_ref()),
+            _ if file.restarted_from.is_some() && is_at_restart => Tip::Restarted(file.handover),
+            // A node without a chain of its own knows only what its peers have told it.
+            (Some(end), _) if self.base().is_some() => Tip::At(end),
+            (None, _) if self.base().is_none() => Tip::Empty(network.genesis_hash()),
+            _ => Tip::Unknown,
+        }
     }
 
-    /// The number of the header that a reply of `peer` with this `id` was asked for, if it answers a question.
-    pub(crate) fn number_asked(&self, peer: PeerId, id: u64) -> Option<u64> {
-        let Asked { question, owes, .. } = self.questions.0.get(&peer)?;
-        let part = question.ids().iter().position(|it| *it == id).filter(|part| owes[*part])?;
-        Some(question.number - part as u64)
+    /// The highest block that is known to be in the chain.
+    fn highest_known(&self) -> Option<BlockRef> {
+        let highest = self.highest().and_then(|highest| match highest.is_refused {
+            true => highest.header.parent_ref(),
+            false => Some(BlockRef { number: highest.header.number, hash: highest.header.hash() }),
+        });
+        let own = self.known.anchor().or(self.hearing.top.as_ref()).map(TrustedHeader::block_ref);
+        // Of two blocks with one number, the node's own counts.
+        highest.into_iter().chain(own).max_by_key(|block| block.number)
     }
 
-    /// Takes in the answer of `peer`: its `header` of that `number`, if it has one. An error means that it lied.
+    /// The highest number of a header that a witness has shown, and whose validators this node does not know. Those of
+    /// strangers do not count, since anybody can make one up.
+    fn claimed_by_witnesses(&self) -> u64 {
+        let peers = self.claims.peers().into_iter().filter(|peer| self.witnesses.contains(*peer));
+        let claims = peers.filter_map(|peer| self.claims.header(peer));
+        claims.map(|signed| signed.header.number).max().unwrap_or(0)
+    }
+}
+
+/// What this node asks, and what it makes of the answers.
+impl Chain {
+    /// The question for a submitted `header`. No request that has been sent so far can answer it.
+    pub(crate) fn question_about(&self, header: &TrustedHeader) -> Question {
+        Question {
+            parent: BlockRef { number: header.number.saturating_sub(1), hash: header.parent },
+            block: Some(header.hash()),
+            first_id: self.witnesses.next_id(),
+        }
+    }
+
+    /// The requests that are due: about the block that is `submitted`, or else about the base.
+    pub(crate) fn ask(&mut self, submitted: Option<Question>) -> Vec<(PeerId, Raw)> {
+        let base = self.base().filter(|_| !matches!(self.catch_up(), CatchUp::Behind(_)));
+        let standing =
+            base.map(|base| Question { parent: base.block_ref(), block: None, first_id: 0 });
+        submitted.or(standing).map_or(Vec::new(), |question| self.witnesses.ask(question))
+    }
+
+    /// Takes in a reply of `peer`: its `tip`, and its `header` of that `number` if it has one. An error means that it lied.
     pub(crate) fn on_answer(
         &mut self,
         peer: PeerId,
         number: u64,
+        tip: Tip,
         header: Option<SignedHeader>,
     ) -> Result<(), Untrusted> {
-        let hash = header.as_ref().map(|signed| signed.header.hash());
+        let shown = header.as_ref().map(|signed| signed.header);
         if let Some(header) = header {
             self.on_announced(peer, header)?;
         }
-        let Some(asked) = self.questions.0.get_mut(&peer) else { return Ok(()) };
-        let question = asked.question;
-        if number == question.number {
-            asked.owes[0] = false;
-        } else {
-            asked.owes[1] = false;
-            asked.parent = hash;
-        }
-        if self.has_an_answer(question) {
-            self.witnesses.end_operators_word();
+        if let Some((question, answer)) = self.witnesses.on_reply(peer, number, tip, shown.as_ref())
+        {
+            let vouches = self.is_vouched_for(&question) && self.agrees(&question, &answer);
+            self.witnesses.on_verdict(peer, vouches);
+            if vouches {
+                self.on_informed_peer();
+            }
         }
         Ok(())
     }
 
-    fn has_an_answer(&self, question: Question) -> bool {
-        self.witnesses.holders().any(|holder| self.vouches(holder, question))
-    }
-
-    /// Whether the block of `question` may not be written yet. At the operator's word it waits only for a witness that
-    /// may yet answer, and only while it `may_wait`.
-    pub(crate) fn lacks_an_answer(&self, question: Question, may_wait: bool) -> bool {
-        if self.witnesses.has_operators_word() {
-            return may_wait && self.expects_an_answer(question);
+    /// Whether `answer` shows by hash that its sender's chain ends at the parent, or goes on as this node knows it to.
+    fn agrees(&self, question: &Question, answer: &Answer) -> bool {
+        let Question { parent, block, .. } = *question;
+        let network = self.known.validators.network();
+        let file = network.epoch();
+        let block = block.map(|hash| BlockRef { number: question.number(), hash });
+        let is_shown = |block: BlockRef| self.shown_hash(block.number) == Some(block.hash);
+        match answer.tip {
+            _ if block.is_some() && answer.next == block => true,
+            Tip::At(tip) if tip == parent || Some(tip) == block => true,
+            Tip::At(tip) if tip.number <= parent.number => false,
+            Tip::At(tip) => match block {
+                Some(block) => is_shown(block) && is_shown(tip),
+                None => self.headers().get(tip.number).is_some_and(|it| it.hash() == tip.hash),
+            },
+            Tip::Restarted(handover) => {
+                handover == file.handover && file.restarted_from == Some(parent.hash)
+            }
+            Tip::Empty(genesis) => parent.number == 0 && genesis == network.genesis_hash(),
+            Tip::Unknown => false,
         }
-        self.witnesses.are_needed() && !self.has_an_answer(question)
     }
 
-    /// Whether some witness has yet to answer `question`, and does not still owe the answer for another number.
-    pub(crate) fn expects_an_answer(&self, question: Question) -> bool {
-        self.witnesses.holders().any(|(peer, _)| match self.questions.0.get(&peer) {
-            Some(asked) if asked.is_open() => asked.question.number == question.number,
-            asked => asked.is_none_or(|asked| !asked.has_answered(question)),
-        })
+    /// Whether the answers to `question` allow a vote. No node can join at block 0, so a new network begins among empty
+    /// peers. But an empty peer may also have been wiped, and so counts only if all witnesses agree.
+    fn is_vouched_for(&self, question: &Question) -> bool {
+        let (answers, are_all) = self.witnesses.answers_to(question);
+        let agrees = |answer: &Answer| self.agrees(question, answer);
+        let has_chain = |answer: &&Answer| !matches!(answer.tip, Tip::Empty(_));
+        answers.iter().filter(has_chain).any(agrees) || (are_all && answers.iter().all(agrees))
+    }
+
+    /// Whether a witness has shown a header after block `number` that this node cannot verify, as after a restart of the
+    /// network that it has missed.
+    pub(super) fn is_outclaimed(&self, number: u64) -> bool {
+        self.claimed_by_witnesses() > number
+    }
+
+    /// Whether the block of `question` may be written. At the operator's word it waits only for a witness that may yet
+    /// answer, and only while it `may_wait`.
+    pub(crate) fn has_answer(&self, question: &Question, may_wait: bool) -> bool {
+        if self.witnesses.has_operators_word() {
+            return !may_wait || !self.expects_an_answer(question);
+        }
+        let is_answered =
+            self.is_vouched_for(question) && !self.is_outclaimed(question.parent.number);
+        self.has_listened() && (!self.witnesses.are_needed() || is_answered)
+    }
+
+    /// Whether some witness may yet answer `question`.
+    pub(crate) fn expects_an_answer(&self, question: &Question) -> bool {
+        self.witnesses.expect_an_answer(question)
     }
 
     /// Takes the operator's word that the chain has not gone past block `number`, if that is the base. Otherwise it
@@ -190,19 +184,17 @@ impl Chain {
             return Err(base);
         }
         self.witnesses.on_operators_word();
+        self.stop_listening();
         Ok(self.voting())
     }
 
     pub(crate) fn voting(&self) -> Voting {
-        match self.catch_up() {
-            _ if !matches!(self.may_confirm(), Ok(()) | Err(super::Barred::NotHeard(_))) => {
-                Voting::Behind
-            }
-            CatchUp::Behind(_) => Voting::Behind,
+        match self.may_confirm() {
+            Err(barred) if !matches!(barred, Barred::NotHeard(_)) => Voting::Behind,
             _ if !self.witnesses.are_needed() => Voting::Alone,
             _ if self.witnesses.has_operators_word() => Voting::OperatorsWord,
-            CatchUp::CaughtUp if self.witnesses.holders().next().is_some() => Voting::WithWitness,
-            CatchUp::CaughtUp | CatchUp::NotHeard => Voting::NoWitness,
+            Ok(()) => Voting::WithWitness,
+            Err(_) => Voting::NoWitness,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_store::{OldBlocks, Reader, Skip, View};
-use larkspur_wire::{Chunks, Raw, Request, Response};
+use larkspur_wire::{Chunks, Raw, Request, Response, Tip};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
@@ -56,6 +56,7 @@ pub struct ChainReader {
     saved_chunks: SavedChunks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
+    tip: Arc<RwLock<Tip>>,
 }
 
 impl ChainReader {
@@ -67,6 +68,7 @@ impl ChainReader {
             saved_chunks: SavedChunks::default(),
             freshness,
             snapshot,
+            tip: Arc::default(),
         }
     }
 
@@ -95,6 +97,10 @@ impl ChainReader {
 
     pub(super) fn publish(&self, snapshot: Snapshot) {
         *self.snapshot.write() = snapshot;
+    }
+
+    pub(super) fn publish_tip(&self, tip: Tip) {
+        *self.tip.write() = tip;
     }
 
     pub(super) fn publish_time(&self, unix_ms: u64) {
@@ -126,7 +132,7 @@ impl ChainReader {
         Ok((head, view))
     }
 
-    /// The answer to a request for blocks, chunks, access lists, handovers or ancestors. Other requests are the store's to answer.
+    /// The answer to a request for blocks, chunks, access lists, handovers, ancestors or the tip. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
             Request::GetBlocks { first, .. } if *request == Request::header(first) => {
@@ -144,6 +150,12 @@ impl ChainReader {
             }
             Request::GetHandovers { first, bytes } => {
                 Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
+            }
+            Request::GetTip { number, .. } => {
+                let tip = *self.tip.read();
+                let has_reached = matches!(tip, Tip::At(tip) if tip.number >= number);
+                let header = if has_reached { self.header_to_show(number) } else { None };
+                Some(Response::Tip(tip, header.map(Box::new)))
             }
             Request::GetAncestors { block, bytes } => {
                 // The disk is read under no lock.

@@ -1,108 +1,216 @@
-//! Whether a node would know it if the validators had gone on without it.
+//! The *witnesses*: the peers that may answer for a vote, what each has been asked, and what each has answered.
 //!
-//! It would while it listens to a *witness*: a connected peer that can know more than we have told it. An empty
-//! joiner is none, nor is a peer whose store is closed. What was heard lapses when the last witness goes, however it
-//! goes, and when the node is paused. Only the operator can stand in for a witness.
-//! journal/no-answer-no-vote.md has the reasons.
+//! A witness is a peer that the operator or the network file names, so the handshake has proved who it is. A node that
+//! names none has the peers that it remembered at its start, until one of those has vouched for its block.
+//! No two questions have one id. An answer lapses with its connection, and when this node is paused.
+//! [`questions`](super::questions) says what an answer shows.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_wire::PeerId;
+use alloy_primitives::B256;
+use larkspur_chain::{BlockRef, Header};
+use larkspur_wire::{Encoding, PeerId, Raw, Request, Tip};
 
 use super::Offer;
-use crate::clock::Clock;
-use crate::config::LISTENING;
+use crate::clock::{Clock, TICK};
+use crate::config::{ANSWER_WAIT, Config};
 
-/// What the node has of word from the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Word {
-    /// None since it started.
-    Awaited,
-    Current,
-    /// It has been paused or has lost its witnesses since.
-    Lapsed,
+/// These requests are numbered from here, apart from all others.
+const FIRST_ID: u64 = 1 << 60;
+
+/// While no witness vouches and no block waits, each is asked this often.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Whether the chain ends at `parent`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Question {
+    pub parent: BlockRef,
+    /// The hash of the submitted child of `parent`, if one waits for the answer.
+    pub block: Option<B256>,
+    /// Only the answer to a request with this id or a later one counts.
+    pub first_id: u64,
 }
 
-/// The connected peers, as sources of that word.
+impl Question {
+    pub(super) fn number(&self) -> u64 {
+        self.parent.number.saturating_add(1)
+    }
+}
+
+/// What a witness has said.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Answer {
+    pub tip: Tip,
+    /// Its header with the number after the question's parent.
+    pub next: Option<BlockRef>,
+}
+
+/// A question that a witness has been sent. One without lark/4 gets two requests: for the next header, and for the parent's.
 #[derive(Debug)]
-pub(crate) struct Witnesses {
-    /// With none, the word is current for good once the node has listened at its start.
-    named_peers: usize,
-    peers: BTreeMap<PeerId, Source>,
-    word: Word,
-    /// Whether the operator has said that the chain ends at this node, and no peer has spoken since.
-    has_operators_word: bool,
-    is_at_genesis: bool,
-    now: Duration,
+struct Asked {
+    question: Question,
+    id: u64,
+    /// Which of the requests with `id` and `id + 1` it has yet to answer.
+    owes: [bool; 2],
+    answer: Answer,
 }
 
 #[derive(Debug, Default)]
-struct Source {
-    is_named: bool,
-    /// Whether it has said that it is joining, which takes an open store.
+struct Witness {
+    speaks_lark_4: bool,
+    /// Its last `Holding`, and whether it has said that it is joining.
+    offer: Offer,
     is_joining: bool,
-    /// Its last `Holding`.
-    offer: Option<Offer>,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
-    /// Since when we have been listening to it as a witness.
-    witness_since: Option<Duration>,
+    /// When it was last asked, and the question if it still owes the answer.
+    asked_at: Option<Duration>,
+    open: Option<Asked>,
+    /// The last question that it has answered, unless it has let a later one pass its deadline.
+    answered: Option<Asked>,
+    has_missed_deadline: bool,
+    /// Whether that answer vouched for the block that it was about.
+    vouches: bool,
+    /// Whether it has been there since before the operator's word, which may be meant for the time after it has gone.
+    precedes_word: bool,
 }
 
-impl Source {
-    fn has_root(&self) -> bool {
-        self.offer.as_ref().is_some_and(|it| it.roots.is_some() || it.state_bytes.is_some())
+impl Witness {
+    fn answer_to(&self, question: &Question) -> Option<Answer> {
+        let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
+        (answered.question.parent == question.parent).then_some(answered.answer)
     }
 
-    /// Whether it is named, and has a root. Block 0 is not signed, so no joiner can fetch that root. A node that
-    /// `is_at_genesis` therefore takes a joiner's network file, which names block 0, in the root's place.
-    fn is_named_holder(&self, is_at_genesis: bool) -> bool {
-        self.is_named && (self.has_root() || (is_at_genesis && self.is_joining))
+    fn forget_answer(&mut self) {
+        self.open = None;
+        self.answered = None;
+        self.vouches = false;
+        self.precedes_word = false;
     }
 
-    /// The least that its newest root or block can be numbered, if it has any. Peers say so only now and then.
-    fn reached(&self) -> Option<u64> {
-        let offer = self.offer.as_ref()?;
-        let block = offer.blocks.as_ref().map(|blocks| *blocks.end());
-        offer.newest_root().max(block).max(self.has_root().then_some(0))
+    /// Where the chain of a peer without lark/4 ends, if it has shown `parent` and no later header. It can show no
+    /// header of block 0, which is not signed, and none of a block that it has only joined or healed to.
+    fn announced_tip(&self, asked: &Asked, parent: Option<BlockRef>, genesis: B256) -> Tip {
+        let Offer { roots, blocks, state_bytes } = &self.offer;
+        let newest = self.offer.newest_root().max(blocks.as_ref().map(|blocks| *blocks.end()));
+        let has_state = roots.is_some() || state_bytes.is_some();
+        let is_of_block_1 = asked.question.parent.number == 0;
+        match parent {
+            _ if asked.answer.next.is_some() || newest >= Some(asked.question.number()) => {
+                Tip::Unknown
+            }
+            Some(parent) if has_state || newest.is_some() => Tip::At(parent),
+            None if is_of_block_1 && has_state => Tip::At(asked.question.parent),
+            None if is_of_block_1 && self.is_joining => Tip::Empty(genesis),
+            _ => Tip::Unknown,
+        }
     }
+}
+
+/// The connected witnesses.
+#[derive(Debug)]
+pub(crate) struct Witnesses {
+    /// How many nodes are witnesses, connected or not. With none, the node votes alone.
+    count: usize,
+    are_remembered: bool,
+    genesis: B256,
+    peers: BTreeMap<PeerId, Witness>,
+    next_id: u64,
+    /// Whether the operator's word stands in for their answers.
+    has_operators_word: bool,
+    now: Duration,
 }
 
 impl Witnesses {
-    pub(super) fn new(named_peers: usize, remembers_peers: bool) -> Self {
-        let word = if named_peers == 0 && !remembers_peers { Word::Current } else { Word::Awaited };
-        let peers = BTreeMap::new();
+    pub(super) fn new(config: &Config) -> Self {
+        let are_remembered = config.named_peers == 0;
+        let count = if are_remembered { config.remembered_peers } else { config.named_peers };
         Self {
-            named_peers,
-            peers,
-            word,
+            count: if config.network.validators.is_empty() { 0 } else { count },
+            are_remembered,
+            genesis: config.network.genesis_hash(),
+            peers: BTreeMap::new(),
+            next_id: FIRST_ID,
             has_operators_word: false,
-            is_at_genesis: false,
             now: Duration::ZERO,
         }
-    }
-
-    pub(super) fn word(&self) -> Word {
-        self.word
     }
 
     pub(super) fn now(&self) -> Duration {
         self.now
     }
 
-    /// Whether the node names any peer. If not, it goes on whatever its visitors do.
+    /// Whether the node may vote only on an answer, or at its operator's word.
     pub(super) fn are_needed(&self) -> bool {
-        self.named_peers > 0
+        self.count > 0
     }
 
-    /// Each witness that holds a root or a block, with the number that it is known to have reached.
-    pub(super) fn holders(&self) -> impl Iterator<Item = (PeerId, u64)> {
-        let witnesses = self.peers.iter().filter(|(_, peer)| peer.witness_since.is_some());
-        witnesses.filter_map(|(id, peer)| {
-            let genesis = peer.is_named_holder(self.is_at_genesis).then_some(0);
-            Some((*id, peer.reached().or(genesis)?))
-        })
+    /// Whether the operator or the network file names them.
+    pub(super) fn are_named(&self) -> bool {
+        self.are_needed() && !self.are_remembered
+    }
+
+    pub(super) fn contains(&self, peer: PeerId) -> bool {
+        self.are_needed() && self.peers.contains_key(&peer)
+    }
+
+    pub(super) fn next_id(&self) -> u64 {
+        self.next_id
+    }
+
+    /// A gap in either clock may be a pause, or a machine that is resumed from an image of its memory.
+    pub(super) fn set_time(&mut self, clock: &Clock) {
+        self.now = clock.now();
+        if clock.gap().is_some() {
+            self.has_operators_word = false;
+            for witness in self.peers.values_mut() {
+                witness.forget_answer();
+                witness.asked_at = None;
+            }
+        }
+        for witness in self.peers.values_mut().filter(|witness| witness.open.is_some()) {
+            if witness.asked_at.is_some_and(|at| self.now >= at + ANSWER_WAIT) {
+                witness.forget_answer();
+                witness.has_missed_deadline = true;
+            }
+        }
+    }
+
+    /// Notes that `peer`, which has just connected, is a witness.
+    pub(crate) fn add(&mut self, peer: PeerId, speaks_lark_4: bool) {
+        if self.are_needed() {
+            self.peers.insert(peer, Witness { speaks_lark_4, ..Witness::default() });
+        }
+    }
+
+    pub(super) fn remove(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+    }
+
+    pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer) {
+        if let Some(witness) = self.peers.get_mut(&peer) {
+            witness.offer = offer.clone();
+        }
+    }
+
+    pub(crate) fn on_joining(&mut self, peer: PeerId) {
+        if let Some(witness) = self.peers.get_mut(&peer) {
+            witness.is_joining = true;
+        }
+    }
+
+    /// Notes that `peer` has shown a signed header with this `number`, which is dated in our future.
+    pub(super) fn on_early_header(&mut self, peer: PeerId, number: u64) {
+        if let Some(witness) = self.peers.get_mut(&peer) {
+            witness.early_header = Some(number);
+        }
+    }
+
+    /// How far a witness has followed such headers. It may be our clock that is wrong.
+    pub(super) fn reached_by_another_clock(&self) -> u64 {
+        let reached = |witness: &Witness| witness.early_header.min(witness.offer.newest_root());
+        self.peers.values().filter_map(reached).max().unwrap_or(0)
     }
 
     pub(super) fn has_operators_word(&self) -> bool {
@@ -110,106 +218,137 @@ impl Witnesses {
     }
 
     pub(super) fn on_operators_word(&mut self) {
-        self.has_operators_word = self.are_needed();
-        self.word = Word::Current;
-    }
-
-    /// Notes that a witness has answered for a block, so that the node depends on its witnesses again.
-    pub(super) fn end_operators_word(&mut self) {
-        self.has_operators_word = false;
-    }
-
-    /// After a gap, what peers have sent is still unread, and they may have dropped us. So they must stay for a while.
-    /// A machine that is resumed from an image of its memory sees such a gap too, and forgets the operator's word.
-    pub(super) fn set_time(&mut self, clock: &Clock) {
-        self.now = clock.now();
-        if clock.gap().is_none() || !self.are_needed() {
-            return;
+        self.has_operators_word = self.are_named();
+        for witness in self.peers.values_mut() {
+            witness.precedes_word = witness.vouches;
         }
-        self.has_operators_word = false;
-        if self.word == Word::Current {
-            self.word = Word::Lapsed;
-        }
-        for since in self.peers.values_mut().filter_map(|peer| peer.witness_since.as_mut()) {
-            *since = self.now;
-        }
-    }
-
-    /// Notes that `peer` is one of those that the operator or the network file names.
-    pub(crate) fn on_named(&mut self, peer: PeerId) {
-        self.peers.entry(peer).or_default().is_named = true;
-    }
-
-    /// Takes in what `peer` holds. It cannot have got from us what it says first.
-    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: &Offer) {
-        let peer = self.peers.entry(peer).or_default();
-        let is_first = peer.offer.replace(offer.clone()).is_none();
-        if is_first && peer.reached().is_some() {
-            peer.witness_since.get_or_insert(self.now);
-        }
-    }
-
-    pub(crate) fn on_joining(&mut self, peer: PeerId) {
-        self.peers.entry(peer).or_default().is_joining = true;
-    }
-
-    pub(super) fn is_named(&self, peer: PeerId) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| peer.is_named)
-    }
-
-    /// Notes that the named `peer` has shown a signed header with this `number`, which is dated in our future.
-    pub(super) fn on_early_header(&mut self, peer: PeerId, number: u64) {
-        self.peers.entry(peer).or_default().early_header = Some(number);
-    }
-
-    /// How far a peer has followed such headers. It may be our clock that is wrong.
-    pub(super) fn reached_by_another_clock(&self) -> u64 {
-        let reached = |peer: &Source| peer.early_header.min(peer.offer.as_ref()?.newest_root());
-        self.peers.values().filter_map(reached).max().unwrap_or(0)
+        self.release_remembered();
     }
 
     /// Notes that `peer` has shown a trusted header that it cannot have got from us.
     pub(super) fn on_news(&mut self, peer: PeerId) {
-        self.has_operators_word = false;
-        self.peers.entry(peer).or_default().witness_since.get_or_insert(self.now);
+        if self.contains(peer) {
+            self.has_operators_word = false;
+        }
     }
 
-    pub(super) fn remove(&mut self, peer: PeerId) {
-        self.peers.remove(&peer);
+    /// A node that names no peer needs to know only that its disk is no old copy. It then goes on whatever its visitors do.
+    fn release_remembered(&mut self) {
+        if self.are_remembered {
+            self.count = 0;
+        }
     }
 
-    /// Gives the word for this step. A witness counts once it has been listened to for `listening`.
-    pub(super) fn review(&mut self, listening: Duration, is_at_genesis: bool) {
-        self.is_at_genesis = is_at_genesis;
+    /// Whether the last answer of some witness has vouched for this node's chain.
+    pub(super) fn does_one_vouch(&self) -> bool {
+        self.peers.values().any(|witness| witness.vouches)
+    }
+
+    /// The answers to `question`, and whether every witness has given one.
+    pub(super) fn answers_to(&self, question: &Question) -> (Vec<Answer>, bool) {
+        let answers = Vec::from_iter(self.peers.values().filter_map(|it| it.answer_to(question)));
+        let are_all = answers.len() >= self.count;
+        (answers, are_all)
+    }
+
+    /// Whether some witness that has kept its deadlines has yet to answer `question`.
+    pub(super) fn expect_an_answer(&self, question: &Question) -> bool {
+        let may_answer = |it: &Witness| !it.has_missed_deadline && it.answer_to(question).is_none();
+        self.are_needed() && self.peers.values().any(may_answer)
+    }
+
+    /// The requests that are due for `question`. No witness has two questions open.
+    pub(super) fn ask(&mut self, question: Question) -> Vec<(PeerId, Raw)> {
+        let interval = match question.block {
+            Some(_) => TICK,
+            None if self.does_one_vouch() => ANSWER_WAIT,
+            None => RETRY_INTERVAL,
+        };
+        let mut requests = Vec::new();
         if !self.are_needed() {
-            let has_heard = listening.is_zero() && self.first_witness_since().is_some();
-            if has_heard || self.now >= LISTENING {
-                self.word = Word::Current;
+            return requests;
+        }
+        for (&peer, witness) in &mut self.peers {
+            let is_new = question.block.is_some() && witness.answer_to(&question).is_none();
+            let is_due = is_new || witness.asked_at.is_none_or(|at| self.now >= at + interval);
+            if witness.open.is_some() || !is_due {
+                continue;
             }
-            return;
-        }
-        if self.word == Word::Current
-            && !self.has_operators_word
-            && self.first_witness_since().is_none()
-        {
-            self.word = Word::Lapsed;
-        }
-        let named = self.peers.values().filter(|peer| peer.is_named_holder(is_at_genesis));
-        let has_heard_all = named.count() >= self.named_peers;
-        for peer in self.peers.values_mut() {
-            // Its root may be a copy of ours. That will do if ours is current, or if nobody is left to know better.
-            if (self.word == Word::Current && peer.has_root()) || (has_heard_all && peer.is_named) {
-                peer.witness_since.get_or_insert(self.now);
+            let id = self.next_id;
+            self.next_id += 2;
+            let mut send =
+                |request: Request, id| requests.push((peer, request.encode(id, Encoding::Packed)));
+            if witness.speaks_lark_4 {
+                send(Request::GetTip { number: question.number(), bytes: 0 }, id);
+            } else {
+                send(Request::header(question.number()), id);
+                send(Request::header(question.parent.number), id + 1);
             }
+            let owes = [true, !witness.speaks_lark_4];
+            witness.open = Some(Asked { question, id, owes, answer: Answer::default() });
+            witness.asked_at = Some(self.now);
         }
-        let listening =
-            if self.word == Word::Lapsed { listening.max(LISTENING) } else { listening };
-        if self.first_witness_since().is_some_and(|since| self.now >= since + listening) {
-            self.word = Word::Current;
-        }
+        requests
     }
 
-    fn first_witness_since(&self) -> Option<Duration> {
-        self.peers.values().filter_map(|peer| peer.witness_since).min()
+    /// Whether `id` may be that of a question to `peer`. An honest answer can come after its deadline.
+    pub(crate) fn has_asked(&self, peer: PeerId, id: u64) -> bool {
+        self.peers.contains_key(&peer) && (FIRST_ID..self.next_id).contains(&id)
+    }
+
+    /// The number of the header that `peer` still owes under `id`.
+    pub(crate) fn number_owed(&self, peer: PeerId, id: u64) -> Option<u64> {
+        let asked = self.peers.get(&peer)?.open.as_ref()?;
+        let part = id.checked_sub(asked.id)?;
+        let is_owed = part < 2 && asked.owes[part as usize];
+        is_owed.then(|| asked.question.number() - part)
+    }
+
+    /// Takes in a reply that `peer` owed for the header with this `number`. Returns the question, once all of it is answered.
+    pub(super) fn on_reply(
+        &mut self,
+        peer: PeerId,
+        number: u64,
+        tip: Tip,
+        header: Option<&Header>,
+    ) -> Option<(Question, Answer)> {
+        let witness = self.peers.get_mut(&peer)?;
+        let mut asked = witness.open.take()?;
+        let shown = header.map(|header| BlockRef { number, hash: header.hash() });
+        if number == asked.question.number() {
+            asked.owes[0] = false;
+            asked.answer.next = shown;
+            if witness.speaks_lark_4 {
+                asked.answer.tip = tip;
+            }
+        } else {
+            asked.owes[1] = false;
+            asked.answer.tip = shown.map_or(Tip::Unknown, Tip::At);
+        }
+        if asked.owes.contains(&true) {
+            witness.open = Some(asked);
+            return None;
+        }
+        if !witness.speaks_lark_4 {
+            let parent = match asked.answer.tip {
+                Tip::At(parent) => Some(parent),
+                _ => None,
+            };
+            asked.answer.tip = witness.announced_tip(&asked, parent, self.genesis);
+        }
+        let answered = (asked.question, asked.answer);
+        witness.answered = Some(asked);
+        witness.has_missed_deadline = false;
+        Some(answered)
+    }
+
+    /// Notes whether the answer that `peer` has just given `vouches`. If so, the node depends on its witnesses again.
+    pub(super) fn on_verdict(&mut self, peer: PeerId, vouches: bool) {
+        let Some(witness) = self.peers.get_mut(&peer) else { return };
+        witness.vouches = vouches;
+        if vouches {
+            self.has_operators_word &= witness.precedes_word;
+            self.release_remembered();
+        }
     }
 }

@@ -65,10 +65,11 @@ impl Engine {
             (Ok(Class::Response { id }), Some(_)) if self.chain.awaits_links(from, id) => {
                 self.on_links(from, id, &raw);
             }
+            (Ok(Class::Response { id }), Some(_)) if self.chain.witnesses().has_asked(from, id) => {
+                self.on_answer(from, id, &raw);
+            }
             (Ok(Class::Response { id }), Some(peer)) => {
-                if let Some(number) = self.chain.number_asked(from, id) {
-                    self.on_answer(from, number, &raw);
-                } else if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
+                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
                 }
             }
@@ -76,7 +77,7 @@ impl Engine {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
                     let offer = Offer { roots, blocks, state_bytes };
-                    self.chain.witnesses_mut().on_offer(from, &offer);
+                    self.chain.on_offer(from, &offer);
                     self.announcer.on_offer(from, offer);
                     self.on_offers_changed();
                 }

@@ -1,7 +1,7 @@
 //! The headers that the engine hears of, and what it announces in turn.
 
 use larkspur_chain::{SignedHeader, TrustedHeader};
-use larkspur_wire::{PeerId, Raw, Response};
+use larkspur_wire::{PeerId, Raw, Response, Tip};
 
 use super::Engine;
 use crate::chain::Offer;
@@ -40,23 +40,29 @@ impl Engine {
         self.on_offers_changed();
     }
 
-    /// Asks the witnesses about the submitted block that waits for them, if one does.
-    pub(super) fn ask_witnesses(&mut self) {
-        if let Some(question) = self.submissions().take_question() {
-            let requests = self.chain.ask(question);
-            self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
-        }
+    /// Sends the witnesses the questions that are due, and publishes what this node answers to theirs.
+    pub(super) fn consult_witnesses(&mut self) {
+        let submissions = self.submissions();
+        let question = submissions.take_question();
+        let pending = submissions.pending().cloned();
+        self.chain.publish_tip(pending.as_ref());
+        let requests = self.chain.ask(question);
+        self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }
 
-    pub(super) fn on_answer(&mut self, from: PeerId, number: u64, raw: &Raw) {
-        let header = match Response::decode(raw) {
-            Ok(Response::Blocks(blocks)) => blocks.into_iter().next().map(|(header, _)| header),
+    pub(super) fn on_answer(&mut self, from: PeerId, id: u64, raw: &Raw) {
+        let Some(number) = self.chain.witnesses().number_owed(from, id) else { return };
+        let (tip, header) = match Response::decode(raw) {
+            Ok(Response::Tip(tip, header)) => (tip, header.map(|header| *header)),
+            Ok(Response::Blocks(blocks)) => {
+                (Tip::Unknown, blocks.into_iter().next().map(|(header, _)| header))
+            }
             _ => return self.on_lie(from, &"a malformed answer to a request for a header"),
         };
         if header.as_ref().is_some_and(|signed| signed.header.number != number) {
             return self.on_lie(from, &"another header than was asked for");
         }
-        if let Err(untrusted) = self.chain.on_answer(from, number, header) {
+        if let Err(untrusted) = self.chain.on_answer(from, number, tip, header) {
             self.recorder.on_rejected_header(untrusted);
             self.on_lie(from, &untrusted);
         }

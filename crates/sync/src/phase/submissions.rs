@@ -13,11 +13,9 @@ use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, Relation, TrustedChunkList, 
 use larkspur_store::CheckedBlocks;
 
 use crate::chain::{CatchUp, Chain, ChainReader, Question};
+use crate::config::ANSWER_WAIT;
 use crate::held::Held;
 use crate::jobs::{Change, Role};
-
-/// How long a block waits for what seems to be on its way from a peer: its parent, or word of where the network is.
-const PARENT_WAIT: Duration = Duration::from_secs(5);
 
 /// The most blocks that wait, as they do while the disk is stalled: 64 MiB if all are the largest.
 const MAX_WAITING: usize = 8;
@@ -81,9 +79,9 @@ pub enum Rejection {
     Behind(u64),
     /// The store is at this number, and may have missed blocks.
     #[error(
-        "this node has not heard from a peer that holds block {0}, so it may have missed later blocks. \
-         Start one of its peers. If one is connected, its answer may only be held up by a full link. If none \
-         can be reached, and you know that the chain has not gone past block {0}, run \
+        "this node has not heard from a peer whose chain ends at its block {0}, so it may have missed later \
+         blocks. Start one of the peers that it names, or, if it names none, one in its peers.txt. If one is \
+         connected, see that the peer has the same network file and has synced. If none can answer, and you know that the chain has not gone past block {0}, run \
          `larkspur go-on --datadir DIR --from {0}`"
     )]
     NotHeard(u64),
@@ -105,8 +103,8 @@ pub struct Submission {
     chunk_list: Option<TrustedChunkList>,
     /// The saved header that has its number, if that is another.
     own_header: Option<TrustedHeader>,
-    /// How many came before it.
-    serial: u64,
+    /// What the witnesses are asked, once its turn has come.
+    question: Option<Question>,
     answer: SyncSender<Result<(), Rejection>>,
 }
 
@@ -125,7 +123,7 @@ impl Submission {
         }
         let (answer, receiver) = sync_channel(1);
         Ok((
-            Self { header, block, chunk_list: None, own_header: None, serial: 0, answer },
+            Self { header, block, chunk_list: None, own_header: None, question: None, answer },
             receiver,
         ))
     }
@@ -138,10 +136,6 @@ impl Submission {
     /// The same with the header that it conflicts with, which after a restart may be only on the disk. This reads it.
     pub fn with_own_header(self, chain: &ChainReader) -> Self {
         Self { own_header: chain.saved_in_place_of(&self.header), ..self }
-    }
-
-    fn question(&self) -> Question {
-        Question { number: self.header.number, parent: self.header.parent, serial: self.serial }
     }
 
     /// Has the headers fetched that link its block to the base, if the store has once applied a block of this number.
@@ -160,28 +154,31 @@ impl Submission {
 
     /// Whether its block, which is the next, may be written. Unless it `may_wait`, the answer is final.
     /// `is_coming` says whether a peer has a block of that number.
-    fn vote(&self, target: &Target<'_>, chain: &Chain, may_wait: bool, is_coming: bool) -> Vote {
-        let question = self.question();
+    fn vote(
+        &mut self,
+        target: &Target<'_>,
+        chain: &Chain,
+        may_wait: bool,
+        is_coming: bool,
+    ) -> Vote {
+        let question = *self.question.get_or_insert_with(|| chain.question_about(&self.header));
         let base = target.base.number;
         let unheard = if may_wait { Vote::Ask } else { Vote::Refuse(Rejection::NotHeard(base)) };
         let is_shown = chain.is_shown(&self.header);
-        let lacks_word = || {
-            self.header.number > chain.floor()
-                && !chain.is_shown_by_peers(&self.header)
-                && (!chain.has_word() || chain.lacks_an_answer(question, may_wait))
-        };
+        let has_answer = chain.has_answer(&question, may_wait);
+        let is_new = self.header.number > chain.floor() && !chain.is_shown_by_peers(&self.header);
         match chain.catch_up() {
-            _ if is_shown && target.has_base && lacks_word() => unheard,
+            _ if is_shown && target.has_base && is_new && !has_answer => unheard,
             _ if is_shown => Vote::Write,
-            CatchUp::CaughtUp if !chain.lacks_an_answer(question, may_wait) => Vote::Write,
+            CatchUp::CaughtUp | CatchUp::NotHeard if has_answer => Vote::Write,
             CatchUp::Behind(_) if may_wait && chain.is_fetching_links() => Vote::Ask,
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
             CatchUp::NotHeard | CatchUp::Behind(_) if !target.has_base => Vote::Write,
             CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
             CatchUp::Behind(number) => {
                 let may_hear_soon = is_coming
-                    || chain.expects_an_answer(question)
-                    || chain.unheard_for().is_some_and(|waited| waited < PARENT_WAIT);
+                    || chain.expects_an_answer(&question)
+                    || chain.unheard_for().is_some_and(|waited| waited < ANSWER_WAIT);
                 if may_wait && may_hear_soon {
                     Vote::Ask
                 } else {
@@ -334,8 +331,6 @@ pub(crate) struct Submissions {
     /// Each with the time at which it came.
     waiting: Vec<(Submission, Duration)>,
     writing: Option<Submission>,
-    /// How many have come.
-    count: u64,
     /// What the witnesses are to be asked in this step.
     question: Option<Question>,
     /// The hash of the last header whose block did not fit.
@@ -344,9 +339,7 @@ pub(crate) struct Submissions {
 }
 
 impl Submissions {
-    pub(crate) fn push(&mut self, mut submission: Submission, now: Duration) {
-        submission.serial = self.count;
-        self.count += 1;
+    pub(crate) fn push(&mut self, submission: Submission, now: Duration) {
         if self.waiting.len() < MAX_WAITING {
             self.waiting.push((submission, now));
         } else {
@@ -356,6 +349,13 @@ impl Submissions {
 
     pub(crate) fn take_question(&mut self) -> Option<Question> {
         self.question.take()
+    }
+
+    /// The header of the block that is being written, or that waits only for a witness.
+    pub(crate) fn pending(&self) -> Option<&TrustedHeader> {
+        let waiting = self.waiting.iter().map(|(submission, _)| submission);
+        let mut asking = waiting.filter(|submission| submission.question.is_some());
+        self.writing.as_ref().or(asking.next()).map(|submission| &submission.header)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -380,7 +380,7 @@ impl Submissions {
         }
         let mut is_applied = false;
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
-        for (submission, came) in std::mem::take(&mut self.waiting) {
+        for (mut submission, came) in std::mem::take(&mut self.waiting) {
             let Some(target) = &target else {
                 let rejection =
                     if chain.is_halted() { Rejection::Halted } else { Rejection::NoState };
@@ -388,7 +388,7 @@ impl Submissions {
                 continue;
             };
             let is_next = target.parent_of(&submission.header).is_some();
-            let may_wait = now < came + PARENT_WAIT;
+            let may_wait = now < came + ANSWER_WAIT;
             let is_saved = chain.has_confirmed_after(&submission.header)
                 || chain.is_last_confirmed(&submission.header);
             match submission.settle(target, chain) {
@@ -415,7 +415,7 @@ impl Submissions {
                         Vote::Write => self.writing = Some(submission),
                         Vote::Ask => {
                             // The answer for the last to come will do for the others.
-                            self.question = Some(submission.question());
+                            self.question = submission.question;
                             self.waiting.push((submission, came));
                         }
                         Vote::Refuse(rejection) => self.finished.push((submission, Err(rejection))),
@@ -453,7 +453,7 @@ impl Submissions {
     /// Has the block that was being written wait until the store has been opened again.
     pub(super) fn try_again(&mut self, now: Duration) {
         if let Some(submission) = self.writing.take() {
-            self.waiting.push((submission, now));
+            self.waiting.push((Submission { question: None, ..submission }, now));
         }
     }
 

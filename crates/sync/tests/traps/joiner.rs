@@ -12,11 +12,11 @@ use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Job, Now, PeerId, Ready, Reputation, Resume, Subnet,
 };
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Fingerprints, Kind, Tree};
-use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
+use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response, Tip};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::chain::{Chain, leaves};
+use crate::chain::{Chain, leaves, tip_of};
 
 pub(crate) const ENCODINGS: [Encoding; 2] = [Encoding::Snap, Encoding::Packed];
 
@@ -60,8 +60,21 @@ impl Exchange {
         true
     }
 
-    /// Answers only a request for a header, as a peer that has these `headers`.
+    /// Answers only a request for the tip, with `tip` and no header.
+    pub(crate) fn show_tip(&mut self, tip: Tip) -> bool {
+        let is_asked = matches!(self.request, Request::GetTip { .. });
+        if is_asked {
+            self.response = Response::Tip(tip, None);
+        }
+        is_asked
+    }
+
+    /// Answers only a request for a header or for the tip, as a peer that has these `headers`.
     pub(crate) fn show_header(&mut self, headers: &[TrustedHeader]) -> bool {
+        if let Request::GetTip { number, .. } = self.request {
+            self.response = tip_of(headers, number);
+            return true;
+        }
         let Request::GetBlocks { first, bytes: 0, .. } = self.request else { return false };
         let known = headers.iter().filter(|it| it.number == first);
         self.response =
@@ -103,6 +116,8 @@ pub(crate) struct Joiner {
     pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
     /// The peers that connect without lark/3.
     pub released: Vec<PeerId>,
+    /// The peers that it names or remembers, if its settings say that there are any.
+    pub witnesses: Vec<PeerId>,
     /// The wall clock. The chain's headers are all of time zero.
     pub unix_ms: u64,
     /// The headers that it has announced, and to whom.
@@ -151,6 +166,7 @@ impl Joiner {
             judged: Vec::new(),
             claims: BTreeMap::new(),
             released: Vec::new(),
+            witnesses: vec![0, 5],
             unix_ms: 0,
             announced: Vec::new(),
             needs_peers: true,
@@ -269,8 +285,9 @@ impl Joiner {
         self.reopen();
     }
 
-    /// Opens the closed store again. The engine goes on.
-    fn reopen(&mut self) {
+    /// Closes the store, and opens it again. The engine goes on.
+    pub(crate) fn reopen(&mut self) {
+        self.store = None;
         (self.for_disk, self.ready) = Default::default();
         self.handle(Event::Closed);
         self.store = Some(self.disk.open_store(self.options.clone()).unwrap());
@@ -287,8 +304,12 @@ impl Joiner {
     pub(crate) fn connect_quietly(&mut self, peer: PeerId) {
         let subnet = Subnet::of([10, 0, peer as u8, 1].into());
         self.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled: true }));
-        if !self.released.contains(&peer) {
+        let is_released = self.released.contains(&peer);
+        if !is_released {
             self.handle(Event::SpeaksLark3(peer));
+        }
+        if self.witnesses.contains(&peer) {
+            self.handle(Event::Witness { peer, speaks_lark_4: !is_released });
         }
     }
 
@@ -409,7 +430,9 @@ impl Joiner {
     /// Whether it has done so in the last turn.
     pub(crate) fn has_asked_for_a_header(&self) -> bool {
         let mut requests = self.asked.iter().map(|(_, raw)| Request::decode(raw).unwrap().2);
-        requests.any(|request| matches!(request, Request::GetBlocks { bytes: 0, .. }))
+        requests.any(|request| {
+            matches!(request, Request::GetBlocks { bytes: 0, .. } | Request::GetTip { .. })
+        })
     }
 
     pub(crate) fn has_judged(&self, reputation: Reputation) -> bool {

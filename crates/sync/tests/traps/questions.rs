@@ -2,7 +2,7 @@
 
 use larkspur_chain::Header;
 use larkspur_sync::Rejection;
-use larkspur_wire::{Gossip, Request, Response};
+use larkspur_wire::{Request, Response};
 
 use crate::blocks::{left_behind, submit};
 use crate::chain::Chain;
@@ -46,15 +46,14 @@ fn a_block_that_a_witness_has_not_announced_yet_is_not_replaced() {
 
 #[test]
 fn the_answer_of_one_witness_is_enough_and_that_of_an_empty_joiner_is_not() {
-    let empty = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
-    for (holding, expected) in [(COMPLETE, Ok(())), (empty, Err(Rejection::NotHeard(1)))] {
-        let (mut joiner, chain) = back_at_block_1(1);
+    for (known, expected) in [(2, Ok(())), (0, Err(Rejection::NotHeard(1)))] {
+        let (mut joiner, chain) = back_at_block_1(2);
+        joiner.witnesses = vec![5, 6];
         meet(&mut joiner, &chain, &chain.headers[1]);
         joiner.connect_quietly(6);
-        joiner.gossip(6, &holding);
         let new = signed_again(&joiner, &chain, 2);
         let answer = submit_among(&mut joiner, &chain, &new, |it| {
-            it.peer == 6 && it.show_header(&chain.headers[..2])
+            it.peer == 6 && it.show_header(&chain.headers[..known])
         });
         assert_eq!(answer, expected);
     }

@@ -196,6 +196,7 @@ impl Kind {
             // A node that lacks a handover or a link can take no block, so a gang treats them alike.
             Request::GetChunks { .. }
             | Request::GetAncestors { .. }
+            | Request::GetTip { .. }
             | Request::GetHandovers { .. } => (Self::Blocks, 1),
         }
     }

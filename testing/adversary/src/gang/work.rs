@@ -71,6 +71,7 @@ pub fn first_item(request: &Request) -> Request {
         | Request::GetBlocks { .. }
         | Request::GetChunks { .. }
         | Request::GetAncestors { .. }
+        | Request::GetTip { .. }
         | Request::GetHandovers { .. } => {}
     }
     short

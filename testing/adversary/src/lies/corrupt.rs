@@ -36,6 +36,7 @@ pub(super) fn alter(
             header.root[rng.random_range(0..32)] ^= 1;
             "altered headers"
         }
+        Response::Tip(..) => return None,
         Response::Handovers(handovers) => {
             handovers.choose_mut(rng)?.next_validators.choose_mut(rng)?[0] ^= 1;
             "altered handovers"

@@ -55,6 +55,7 @@ impl Draft {
             | Response::AccessLists(_)
             | Response::Chunks(_)
             | Response::Ancestors(_)
+            | Response::Tip(..)
             | Response::Handovers(_) => None,
         }
     }

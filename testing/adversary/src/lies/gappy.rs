@@ -48,7 +48,9 @@ fn edit_items(
         Response::Chunks(reply) => shuffle(&mut reply.chunks, rng)?,
         Response::Handovers(handovers) => shuffle(handovers, rng)?,
         Response::Ancestors(headers) => shuffle(headers, rng)?,
-        Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
+        Response::AccountRange { .. } | Response::StorageRanges { .. } | Response::Tip(..) => {
+            return None;
+        }
     };
     Some((misbehaviour, response))
 }

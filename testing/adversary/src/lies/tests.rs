@@ -67,6 +67,7 @@ fn a_trickle_is_one_item_at_once() {
         Response::Chunks(reply) => reply.chunks.len(),
         Response::Handovers(handovers) => handovers.len(),
         Response::Ancestors(headers) => headers.len(),
+        Response::Tip(..) => 1,
     };
     all(Behaviour::Trickle, |it| it.plan.after.is_zero() && items(it.response()) == 1);
 }

@@ -69,6 +69,7 @@ fn assert_proves_nothing(response: Response) {
         | Response::AccessLists(_)
         | Response::Chunks(_)
         | Response::Ancestors(_)
+        | Response::Tip(..)
         | Response::Handovers(_) => {}
     }
 }

@@ -67,6 +67,9 @@ impl Joiner {
             if lark {
                 self.tell(EngineEvent::SpeaksLark3(link), env);
             }
+            if self.is_witness(link, env) {
+                self.tell(EngineEvent::Witness { peer: link, speaks_lark_4: true }, env);
+            }
             self.poll_within(POLL_AFTER_CHANGE, env);
         }
         is_admitted
@@ -180,6 +183,9 @@ impl Joiner {
                 self.refetch.on_message((link, is_honest), &raw, env.chain, env.time.now())?;
             }
             self.check_waste(link, &raw, env)?;
+            if self.names_peers(env.setup) {
+                self.votes.on_message(link, self.is_witness(link, env), &raw);
+            }
             self.tell(EngineEvent::Message(link, raw), env);
             return Ok(());
         };
@@ -216,6 +222,7 @@ impl Joiner {
             network.on_sent(link, &raw);
             network.count_sent(link, raw.payload.len());
             self.refetch.on_sent(link, &raw, env.time.now());
+            self.votes.on_sent(link, &raw);
             if let Some(waste) = self.waste.get_mut(&link) {
                 waste.on_sent(&raw, env.time.now());
             }
@@ -302,6 +309,11 @@ impl Joiner {
                 && self.is_honest(*link, env)
                 && env.links.speaks_lark(*link)
         })
+    }
+
+    fn is_witness(&self, link: PeerId, env: &Env<'_>) -> bool {
+        let other = env.links.opposite(link, End::Joiner(self.index));
+        self.has_validator(env.setup) && other.is_some_and(|other| env.setup.is_named(other))
     }
 
     fn is_honest(&self, link: PeerId, env: &Env<'_>) -> bool {

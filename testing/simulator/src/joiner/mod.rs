@@ -8,6 +8,7 @@ mod operator;
 mod running;
 mod strikes;
 mod validator;
+mod votes;
 mod waste;
 mod watch;
 
@@ -23,6 +24,7 @@ pub(crate) use self::disk::synced_copy;
 use self::faults::{ActiveFaults, Rot};
 use self::operator::Operator;
 use self::validator::Validator;
+use self::votes::Votes;
 use self::waste::Waste;
 pub(crate) use self::watch::FRESH_ROOTS;
 use self::watch::Watch;
@@ -67,6 +69,7 @@ pub(crate) struct Joiner {
     watch: Watch,
     refetch: Refetch,
     validator: Validator,
+    votes: Votes,
     /// How many changes its disk had had when that was last held against its validator's answers.
     checked_changes: u64,
     /// For each link to a bad peer.
@@ -124,6 +127,10 @@ impl Joiner {
 
     fn has_validator(&self, setup: &Setup) -> bool {
         setup.submits && self.index == 0
+    }
+
+    fn names_peers(&self, setup: &Setup) -> bool {
+        self.has_validator(setup) && setup.named_peers() > 0
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

@@ -40,6 +40,7 @@ impl Joiner {
         let settings = Settings {
             network: self.operator.network_file(env.chain),
             give_up_blocks: self.operator.given_up.clone(),
+            named_peers: if self.names_peers(env.setup) { env.setup.named_peers() } else { 0 },
             id: End::Joiner(self.index).id(),
             peers_seed: env.time.rng().random(),
         };

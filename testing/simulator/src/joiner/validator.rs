@@ -135,6 +135,9 @@ impl Joiner {
             let is_risky = has_wrong_root && self.is_half_healed();
             env.time.count("wrong roots for a half-healed store", is_risky.into());
             let was_whole = process.store().is_some_and(Store::has_base);
+            if self.names_peers(env.setup) {
+                self.votes.on_submitted(&header);
+            }
             self.validator.waiting.push(Waiting { header, has_wrong_root, was_whole, answer });
             self.tell(Event::Submitted(submission), env);
         }
@@ -166,6 +169,12 @@ impl Joiner {
 
     fn on_success(&mut self, Waiting { header, .. }: Waiting, env: &mut Env<'_>) -> Verdict {
         holds(env.chain.state_of(&header).is_some(), || format!("{} succeeds", name(&header)))?;
+        if self.names_peers(env.setup) {
+            holds(self.votes.allow(&header), || {
+                format!("{} succeeds without an answer", name(&header))
+            })?;
+            env.time.count("blocks confirmed on an answer", self.votes.is_answered(&header).into());
+        }
         let Some(process) = &self.process else { return Ok(()) };
         let next = header.number + 1;
         if process.trust().save_handovers(process.engine().chain()).is_ok() {

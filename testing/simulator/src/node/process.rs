@@ -60,6 +60,7 @@ pub(crate) struct Settings {
     pub(crate) network: Network,
     /// The blocks that its operator gives up.
     pub(crate) give_up_blocks: Vec<alloy_primitives::B256>,
+    pub(crate) named_peers: usize,
     pub(crate) id: NodeId,
     /// Where the choices of its peer manager come from.
     pub(crate) peers_seed: u64,
@@ -97,13 +98,14 @@ impl Process {
     pub(crate) fn start(
         disk: &SimFs,
         setup: &Setup,
-        Settings { network, give_up_blocks, id, peers_seed }: Settings,
+        Settings { network, give_up_blocks, named_peers, id, peers_seed }: Settings,
         now: Duration,
     ) -> Result<Self> {
         let fs = Arc::new(disk.clone());
         let (trust, history) =
             Trust::open(fs.clone(), VALIDATORS.into(), network, setup.root_source);
-        let config = larkspur_sync::Config { give_up_blocks, ..setup.engine(trust.network()) };
+        let config =
+            larkspur_sync::Config { give_up_blocks, named_peers, ..setup.engine(trust.network()) };
         let folder = Folder {
             fs,
             path: SimFs::STORE.into(),

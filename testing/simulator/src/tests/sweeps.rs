@@ -135,3 +135,11 @@ fn a_joiner_that_no_honest_peer_serves_fails_its_run() {
 
 // Bugs that seeds have found. What a seed does shifts with every change to the engine, so each test
 // keeps the conditions of its bug instead, and runs them in many orders.
+
+#[test]
+fn a_node_that_names_peers_confirms_a_new_block_only_on_an_answer_and_still_converges() {
+    let seeds = (crate::lonely::FIRST_WITNESSED_SEED..).take(150);
+    let summary = sweep(seeds, None, |seed| simulate(Setup::draw(seed, &[]), false));
+    assert_passed(&summary);
+    assert!(summary.tally.0.get("blocks confirmed on an answer") > Some(&0));
+}

@@ -38,14 +38,14 @@ pub(crate) fn main(Args { datadir, from, ticket }: &Args) -> Result<()> {
     let key = DataDir::from(datadir).read_key()?.context("the data folder has no node.key")?;
     let answer = client.call("larkspur_goOn", json!([OperatorsWord::sign(*from, ticket, &key)]))?;
     crate::print(match serde_json::from_value(answer)? {
-        Voting::Alone => "the node names no peer, and needs no word from you\n".to_owned(),
+        Voting::Alone => "the node names no peer, and goes on alone until it stops\n".to_owned(),
         Voting::Behind => format!(
             "the node waits for no peer, but it knows of a block after {from}. It confirms no new block \
              until it has been given those that it lacks\n"
         ),
         _ => format!(
-            "the node goes on from block {from} without a peer, until one answers or shows a later \
-             header, or the node is paused, stopped or given a new network file\n"
+            "the node goes on from block {from} without a peer, until one that it names comes back or shows \
+             a later header, or the node is paused, stopped or given a new network file\n"
         ),
     })
 }

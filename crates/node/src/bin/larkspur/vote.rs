@@ -105,7 +105,7 @@ pub(crate) fn ensure_folder_may_vote(
 ) -> Result<Option<Network>> {
     let last_run = LastRun::of(datadir).context("cannot tell how the node last ran")?;
     let (has_nobody_to_ask, noted) = match last_run {
-        LastRun::Alone(network) => (true, network.map(|it| *it)),
+        LastRun::Alone(network) => (!datadir.peers().exists(), network.map(|it| *it)),
         LastRun::Unknown => (parent.number == 0, None),
         LastRun::WithPeers => (false, None),
     };

@@ -30,9 +30,12 @@ fn submit_block(
     let (submission, answer) = Submission::new(header, block)?;
     joiner.handle(Event::Submitted(submission));
     joiner.turn(chain, |_| false);
-    if joiner.has_asked_for_a_header() {
-        let parent = Vec::from_iter(joiner.store().head());
-        joiner.turn(chain, |exchange| exchange.show_header(&parent));
+    // A witness may first have to answer an earlier question.
+    let parent = Vec::from_iter(joiner.store().head());
+    for _ in 0..2 {
+        if joiner.has_asked_for_a_header() {
+            joiner.turn(chain, |exchange| exchange.show_header(&parent));
+        }
     }
     answer.try_recv().expect("it is answered once the disk has done its work")
 }

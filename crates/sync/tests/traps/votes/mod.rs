@@ -2,14 +2,17 @@
 
 mod drafts;
 mod handovers;
+mod operator;
+mod released;
+mod tips;
 mod witnesses;
 
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_chain::{Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Engine, Event, Rejection, Submission, Voting};
-use larkspur_wire::{Gossip, Have};
+use larkspur_wire::{Gossip, Have, Request, Response, Tip};
 
 use crate::blocks::{follow, left_behind, submit, submit_real};
 use crate::chain::Chain;
@@ -51,12 +54,12 @@ const EMPTY: Gossip = Gossip::Holding { roots: None, blocks: None, state_bytes: 
 pub(crate) const COMPLETE: Gossip =
     Gossip::Holding { roots: None, blocks: None, state_bytes: Some(1) };
 
-/// Has peer 5, which is complete and serves nothing, show `header`.
+/// Has peer 5, which is complete and serves nothing, show `header`. It says that its chain ends there, if it is asked.
 pub(crate) fn meet(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader) {
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![header.signed().clone()]));
     joiner.gossip(5, &COMPLETE);
-    joiner.run_for(chain, A_WHILE, |_| false);
+    joiner.run_for(chain, A_WHILE, |it| it.show_tip(Tip::At(header.block_ref())));
 }
 
 /// Gives the operator's word.
@@ -87,8 +90,10 @@ pub(crate) fn hear_of(joiner: &mut Joiner, chain: &Chain, header: &TrustedHeader
     joiner.disconnect(5);
 }
 
+/// How the node stands after a while among peers that are at its own block.
 fn verdict_in_a_while(joiner: &mut Joiner, chain: &Chain) -> CatchUp {
-    joiner.run_for(chain, A_WHILE, |_| false);
+    let own = Tip::At(joiner.store().head().unwrap().block_ref());
+    joiner.run_for(chain, A_WHILE, |it| it.show_tip(own));
     joiner.engine.catch_up().unwrap()
 }
 
@@ -107,6 +112,34 @@ pub(crate) fn come_back(joiner: &mut Joiner, chain: &Chain) {
     joiner.crash();
     joiner.turn(chain, |_| false);
     joiner.unix_ms += 60_000;
+}
+
+/// Gives the node a file that restarts the network from block `number`, and returns that file.
+fn restart_from(joiner: &mut Joiner, chain: &Chain, number: usize) -> Network {
+    let validators = chain.network.validators.clone();
+    let network =
+        chain.network.clone().restarted(&chain.headers[number], validators, joiner.unix_ms);
+    joiner.config.network = network.clone().into();
+    joiner.crash();
+    joiner.turn(chain, |_| false);
+    network
+}
+
+/// Has `peer` connect, and show a header 4 by validators that the node does not know.
+fn show_unverifiable_header(joiner: &mut Joiner, chain: &Chain, peer: u64) {
+    let header = Header { epoch: 2, ..**chain.head() };
+    joiner.connect_quietly(peer);
+    joiner.gossip(peer, &Gossip::Headers(vec![SignedHeader::sign(header, &[chain.validator])]));
+    joiner.turn(chain, |_| false);
+}
+
+/// A node at block 1 that has been shown a second chain.
+fn halted() -> (Joiner, Chain) {
+    let (mut joiner, chain) = back_at_block_1(1);
+    let rival = signed_again(&joiner, &chain, 1);
+    meet(&mut joiner, &chain, &chain.sign(Header { parent: rival.hash(), ..*chain.headers[2] }));
+    assert!(joiner.is_halted());
+    (joiner, chain)
 }
 
 #[test]

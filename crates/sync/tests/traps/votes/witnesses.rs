@@ -1,67 +1,157 @@
-//! Whose word counts as word of the network, and for how long.
+//! Whose answer allows a vote, and for how long.
 
 use super::*;
 
 #[test]
-fn a_peer_that_has_only_what_it_got_from_us_is_no_word_of_the_network() {
+fn a_peer_that_is_not_named_allows_no_vote_whatever_it_holds_and_answers() {
     let (mut joiner, chain) = back_at_block_1(1);
     joiner.connect_quietly(6);
-    let echo = Gossip::Headers(vec![chain.headers[1].signed().clone()]);
-    for gossip in [EMPTY, echo, Gossip::Stored(None), COMPLETE] {
-        joiner.gossip(6, &gossip);
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard, "{gossip:?}");
-    }
+    joiner.gossip(6, &Gossip::Holding { roots: Some(0..=1), blocks: None, state_bytes: None });
+    joiner.gossip(6, &Gossip::Headers(vec![chain.headers[1].signed().clone()]));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+    let new = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
     meet(&mut joiner, &chain, &chain.headers[1]);
-    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
 }
 
 #[test]
-fn a_named_peer_that_was_empty_counts_only_once_all_named_peers_have_a_root() {
+fn a_witness_allows_a_vote_only_if_it_names_the_hash_of_the_parent_or_of_the_block() {
+    let (joiner, chain) = back_at_block_1(1);
+    let new = signed_again(&joiner, &chain, 2);
+    let at = |header: &TrustedHeader| Tip::At(header.block_ref());
+    let other_parent = signed_again(&joiner, &chain, 1);
+    let genesis = chain.network.genesis_hash();
+    for (tip, allows) in [
+        (at(&chain.headers[1]), true),
+        (at(&new), true),
+        (at(&chain.headers[0]), false),
+        (at(&other_parent), false),
+        (at(&chain.headers[2]), false),
+        (at(&chain.headers[4]), false),
+        (Tip::Unknown, false),
+        (Tip::Empty(genesis), false),
+        (Tip::Restarted(B256::ZERO), false),
+    ] {
+        let (mut joiner, chain) = back_at_block_1(1);
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        joiner.gossip(5, &Gossip::Holding { roots: Some(0..=1), blocks: None, state_bytes: None });
+        let answer = submit_among(&mut joiner, &chain, &new, |it| it.show_tip(tip));
+        assert_eq!(answer, if allows { Ok(()) } else { Err(Rejection::NotHeard(1)) }, "{tip:?}");
+        assert!(allows || joiner.engine.report().voting == Voting::NoWitness, "{tip:?}");
+    }
+}
+
+#[test]
+fn a_witness_that_connected_with_nothing_counts_once_its_chain_ends_at_the_parent() {
     let (mut joiner, chain) = back_at_block_1(2);
-    for peer in [4, 5, 6] {
-        joiner.connect_quietly(peer);
-        if peer != 4 {
-            joiner.handle(Event::Named(peer));
-        }
-        joiner.gossip(peer, &EMPTY);
-    }
-    for peer in [4, 5, 6] {
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-        joiner.gossip(peer, &COMPLETE);
-    }
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
-}
-
-#[test]
-fn a_released_peer_that_connects_before_its_store_is_open_counts_afterwards() {
-    let (mut joiner, chain) = back_at_block_1(1);
     joiner.connect_quietly(5);
-    joiner.handle(Event::Named(5));
-    for (gossip, verdict) in [(EMPTY, CatchUp::NotHeard), (COMPLETE, CatchUp::CaughtUp)] {
-        joiner.gossip(5, &gossip);
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
-    }
+    joiner.gossip(5, &EMPTY);
+    joiner.run_for(&chain, A_WHILE, |it| it.show_tip(Tip::Unknown));
+    assert_eq!(joiner.engine.report().voting, Voting::NoWitness);
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
 #[test]
-fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_said_that_they_are_joining() {
+fn an_answer_from_before_the_store_was_opened_again_allows_no_vote() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    joiner.reopen();
+    joiner.disk_stalled = true;
+    let (first, _answer) =
+        Submission::new(chain.headers[2].clone(), chain.blocks[2].clone()).unwrap();
+    joiner.handle(Event::Submitted(first));
+    joiner.run_for(&chain, Duration::from_secs(1), |it| it.show_header(&chain.headers[..2]));
+    joiner.reopen();
+    joiner.disk_stalled = false;
+    let second = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &second), Err(Rejection::NotHeard(1)));
+}
+
+#[test]
+fn a_new_network_begins_among_empty_peers_once_all_named_ones_have_said_that_they_are_empty() {
     let (mut joiner, chain) = left_behind();
     joiner.config.named_peers = 2;
+    joiner.witnesses = vec![5, 6];
     come_back(&mut joiner, &chain);
     let first = signed_again(&joiner, &chain, 1);
+    let empty = |it: &mut Exchange| it.show_tip(Tip::Empty(chain.network.genesis_hash()));
     for peer in [4, 5, 6] {
+        assert_eq!(submit_among(&mut joiner, &chain, &first, empty), Err(Rejection::NotHeard(0)));
         joiner.connect_quietly(peer);
-        if peer != 4 {
-            joiner.handle(Event::Named(peer));
-        }
-        joiner.gossip(peer, &EMPTY);
-        let answer = submit_beside_a_follower(&mut joiner, &chain, &first);
-        assert_eq!(answer, Err(Rejection::NotHeard(0)));
-        joiner.gossip(peer, &Gossip::Have(Have { is_joining: true, ..Have::default() }));
     }
-    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &first), Ok(()));
+    let of_another_chain = |it: &mut Exchange| it.show_tip(Tip::Empty(B256::repeat_byte(1)));
+    assert!(submit_among(&mut joiner, &chain, &first, of_another_chain).is_err());
+    assert_eq!(submit_among(&mut joiner, &chain, &first, empty), Ok(()));
     let next = chain.sign(Header { parent: first.hash(), ..*signed_again(&joiner, &chain, 2) });
-    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
+    assert_eq!(submit_among(&mut joiner, &chain, &next, empty), Err(Rejection::NotHeard(1)));
+}
+
+#[test]
+fn the_first_block_after_a_restart_of_the_network_needs_only_a_witness_with_the_same_file() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    let network = restart_from(&mut joiner, &chain, 1);
+    joiner.connect_quietly(5);
+    let header = |parent: &Header, number: usize| {
+        let (root, block) = (chain.headers[number].root, &chain.blocks[number]);
+        let signed =
+            SignedHeader::sign(network.child(parent, 120_000, root, block), &[chain.validator]);
+        network.trust(signed).unwrap()
+    };
+    let first = header(&chain.headers[1], 2);
+    let with_file = |hash| move |it: &mut Exchange| it.show_tip(Tip::Restarted(hash));
+    let same_file = with_file(network.epoch().handover);
+    let answer = submit_among(&mut joiner, &chain, &first, with_file(B256::repeat_byte(1)));
+    assert_eq!(answer, Err(Rejection::NotHeard(1)));
+    assert_eq!(submit_among(&mut joiner, &chain, &first, same_file), Ok(()));
+    let second = header(&first, 3);
+    assert_eq!(submit_among(&mut joiner, &chain, &second, same_file), Err(Rejection::NotHeard(2)));
+}
+
+#[test]
+fn a_higher_header_of_unknown_validators_bars_the_vote_only_if_a_witness_shows_it() {
+    for (peer, expected) in [(6, Err(Rejection::NotHeard(1))), (7, Ok(()))] {
+        let (mut joiner, chain) = back_at_block_1(2);
+        joiner.witnesses = vec![5, 6];
+        meet(&mut joiner, &chain, &chain.headers[1]);
+        show_unverifiable_header(&mut joiner, &chain, peer);
+        let new = signed_again(&joiner, &chain, 2);
+        let answer = submit_among(&mut joiner, &chain, &new, |it| {
+            it.peer == 5 && it.show_header(&chain.headers[..2])
+        });
+        assert_eq!(answer, expected);
+    }
+}
+
+#[test]
+fn a_node_that_names_nobody_votes_after_its_start_only_once_a_peer_that_it_remembers_has_answered()
+{
+    for is_told_by_operator in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(0);
+        joiner.config.remembered_peers = 2;
+        come_back(&mut joiner, &chain);
+        joiner.connect_quietly(6);
+        joiner.gossip(6, &COMPLETE);
+        let new = signed_again(&joiner, &chain, 2);
+        assert_eq!(
+            submit_beside_a_follower(&mut joiner, &chain, &new),
+            Err(Rejection::NotHeard(1))
+        );
+        assert_eq!(joiner.engine.report().voting, Voting::NoWitness);
+        if is_told_by_operator {
+            assert_eq!(go_on(&mut joiner, &chain, 1), Ok(Voting::Alone));
+        } else {
+            hear_of(&mut joiner, &chain, &chain.headers[1]);
+        }
+        assert_eq!(submit_and_wait(&mut joiner, &chain, &new), Ok(()));
+    }
+}
+
+#[test]
+fn a_halted_node_does_not_say_that_it_votes() {
+    let (joiner, _) = halted();
+    assert_eq!(joiner.engine.report().voting, Voting::Behind);
 }
 
 #[test]
@@ -114,20 +204,6 @@ fn of_two_nodes_that_lose_each_other_neither_goes_on() {
 }
 
 #[test]
-fn a_named_peer_that_holds_nothing_is_no_witness_whatever_else_it_says() {
-    let (mut joiner, chain) = back_at_block_1(1);
-    joiner.connect_quietly(5);
-    joiner.handle(Event::Named(5));
-    let greeting = Gossip::Have(Have { is_joining: true, ..Have::default() });
-    let new = signed_again(&joiner, &chain, 2);
-    for gossip in [EMPTY, Gossip::NO_CHUNKS, greeting, Gossip::Stored(None)] {
-        joiner.gossip(5, &gossip);
-        let answer = submit_beside_a_follower(&mut joiner, &chain, &new);
-        assert_eq!(answer, Err(Rejection::NotHeard(1)), "{gossip:?}");
-    }
-}
-
-#[test]
 fn the_answer_of_a_witness_counts_only_once_that_witness_holds_the_parent() {
     let (mut joiner, chain) = back_at_block_1(1);
     meet(&mut joiner, &chain, &chain.headers[1]);
@@ -145,53 +221,6 @@ fn the_answer_of_a_witness_counts_only_once_that_witness_holds_the_parent() {
 }
 
 #[test]
-fn the_operators_word_lasts_until_a_peer_answers_or_has_news_or_the_node_is_paused_or_restarted() {
-    let ends: [fn(&mut Joiner, &Chain); 5] = [
-        |joiner, chain| {
-            meet(joiner, chain, &chain.headers[2]);
-            submit_real(joiner, chain, 3).unwrap();
-            joiner.disconnect(5);
-        },
-        |joiner, chain| {
-            hear_of(joiner, chain, &chain.headers[3]);
-            submit_real(joiner, chain, 3).unwrap();
-        },
-        |joiner, _| joiner.now += Duration::from_secs(30),
-        |joiner, _| joiner.unix_ms += 30_000,
-        come_back,
-    ];
-    for end in ends {
-        let (mut joiner, chain) = back_at_block_1(1);
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-        go_on(&mut joiner, &chain, 1).unwrap();
-        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
-        assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
-        end(&mut joiner, &chain);
-        let base = joiner.store().head().unwrap().number;
-        let answer = submit_and_wait(&mut joiner, &chain, &chain.headers[base as usize + 1]);
-        assert_eq!(answer, Err(Rejection::NotHeard(base)));
-    }
-}
-
-#[test]
-fn at_the_operators_word_a_silent_witness_holds_up_one_block_and_one_that_knows_better_is_heard() {
-    for knows_better in [false, true] {
-        let (mut joiner, chain) = back_at_block_1(1);
-        meet(&mut joiner, &chain, &chain.headers[1]);
-        go_on(&mut joiner, &chain, 1).unwrap();
-        if knows_better {
-            let second = signed_again(&joiner, &chain, 2);
-            let answer =
-                submit_among(&mut joiner, &chain, &second, |it| it.show_header(&chain.headers));
-            assert_eq!(answer, Err(Rejection::Equivocation(chain.headers[2].hash())));
-        } else {
-            assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[2]), Ok(()));
-            assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
-        }
-    }
-}
-
-#[test]
 fn a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_after_ours() {
     for (is_named, newest, verdict) in
         [(true, 4, CatchUp::Behind(4)), (true, 1, CatchUp::CaughtUp), (false, 4, CatchUp::CaughtUp)]
@@ -201,15 +230,14 @@ fn a_header_from_the_future_bars_the_vote_only_while_a_named_peer_holds_roots_af
             if our_root_is_fresh {
                 joiner.unix_ms = 0;
             }
+            joiner.witnesses = if is_named { vec![5, 6] } else { vec![5] };
             meet(&mut joiner, &chain, &chain.headers[1]);
-            if is_named {
-                joiner.handle(Event::Named(5));
-            }
+            joiner.connect_quietly(6);
             let roots = Some(newest..=newest);
-            joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+            joiner.gossip(6, &Gossip::Holding { roots, blocks: None, state_bytes: None });
             assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
             let early = chain.sign(Header { timestamp_ms: 3_600_000, ..**chain.head() });
-            joiner.gossip(5, &Gossip::Headers(vec![early.signed().clone()]));
+            joiner.gossip(6, &Gossip::Headers(vec![early.signed().clone()]));
             assert_eq!(verdict_in_a_while(&mut joiner, &chain), verdict);
             let new = signed_again(&joiner, &chain, 2);
             assert_eq!(submit(&mut joiner, &chain, new).is_ok(), verdict == CatchUp::CaughtUp);
@@ -269,18 +297,6 @@ fn a_node_whose_store_is_older_than_a_handover_that_it_has_saved_is_behind() {
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
 }
 
-/// A peer of 0.1.0 then says just what an empty one does.
-#[test]
-fn the_only_named_peer_is_no_word_while_a_released_version_repairs_it() {
-    let (mut joiner, chain) = back_at_block_1(1);
-    joiner.connect_quietly(5);
-    joiner.handle(Event::Named(5));
-    joiner.gossip(5, &EMPTY);
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
-}
-
 #[test]
 fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silent() {
     let (mut joiner, chain) = back_at_block_1(0);
@@ -288,25 +304,6 @@ fn a_node_that_names_nobody_goes_on_after_a_pause_and_when_a_visitor_falls_silen
     joiner.now += Duration::from_secs(30);
     joiner.disconnect(5);
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
-}
-
-#[test]
-fn a_node_that_names_nobody_gives_the_peers_that_it_remembers_a_moment_after_its_start() {
-    for peer_comes in [false, true] {
-        let (mut joiner, chain) = back_at_block_1(0);
-        joiner.config.remembers_peers = true;
-        come_back(&mut joiner, &chain);
-        let new = signed_again(&joiner, &chain, 2);
-        let (submission, answer) = Submission::new(new, chain.blocks[2].clone()).unwrap();
-        joiner.handle(Event::Submitted(submission));
-        joiner.run_for(&chain, Duration::from_secs(1), |_| false);
-        if peer_comes {
-            meet(&mut joiner, &chain, chain.head());
-        }
-        joiner.run_for(&chain, A_WHILE, |_| false);
-        let expected = if peer_comes { Err(Rejection::Behind(4)) } else { Ok(()) };
-        assert_eq!(answer.try_recv().unwrap(), expected);
-    }
 }
 
 #[test]

@@ -132,6 +132,7 @@ impl Node {
         let settings = Settings {
             network: env.chain.network.clone(),
             give_up_blocks: Vec::new(),
+            named_peers: 0,
             id: env.ids[place],
             peers_seed,
         };

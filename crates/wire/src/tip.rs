@@ -1,0 +1,57 @@
+//! What a node answers when it is asked where its chain ends. Its peer's vote depends on that.
+
+use alloy_primitives::B256;
+use alloy_rlp::Encodable;
+use larkspur_chain::BlockRef;
+use larkspur_chain::rlp::put_list;
+
+use crate::Malformed;
+use crate::reader::Reader;
+
+/// Where a node's chain ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Tip {
+    /// The node cannot say, as when it has halted or knows of a higher header that it cannot verify.
+    #[default]
+    Unknown,
+    /// The chain ends at this block, and the node knows of no higher one.
+    At(BlockRef),
+    /// The node has the restart file whose epoch has this `handover` hash, and knows of no block after that restart.
+    Restarted(B256),
+    /// The node has no state, and knows of no header of the chain that has this genesis hash.
+    Empty(B256),
+}
+
+impl Tip {
+    pub(crate) fn put(&self, out: &mut Vec<u8>) {
+        put_list(out, |out| match self {
+            Self::Unknown => {}
+            Self::At(block) => {
+                1u8.encode(out);
+                block.hash.encode(out);
+                block.number.encode(out);
+            }
+            Self::Restarted(handover) => {
+                2u8.encode(out);
+                handover.encode(out);
+            }
+            Self::Empty(genesis) => {
+                3u8.encode(out);
+                genesis.encode(out);
+            }
+        });
+    }
+
+    pub(crate) fn read(mut fields: Reader) -> Result<Self, Malformed> {
+        if fields.is_empty() {
+            return Ok(Self::Unknown);
+        }
+        let tip = match fields.item::<u8>()? {
+            1 => Self::At(BlockRef { hash: fields.item()?, number: fields.item()? }),
+            2 => Self::Restarted(fields.item()?),
+            3 => Self::Empty(fields.item()?),
+            _ => return Err(Malformed),
+        };
+        fields.finish(tip)
+    }
+}
