@@ -17,7 +17,7 @@ use larkspur_chain::{
     AccountChange, AccountEdit, AccountState, Block, BlockChanges, Header, MAX_BLOCK_BYTES,
     Network, SignedHeader, TrustedHeader,
 };
-use larkspur_store::{Reader, Store, View};
+use larkspur_store::{Reader, Store, View, account_without_code};
 use larkspur_sync::{Barred, ChainReader, Now, Purpose};
 use larkspur_trie::EMPTY_CODE;
 use parking_lot::Mutex;
@@ -363,8 +363,11 @@ impl State {
         let content = Arc::new(Content { block, encoded, codes, _reserved });
         // The layers that have been committed are left out, or a chain of proposals would keep every block.
         let mut layers = self.read(|state| {
-            state.check_codes(&content)?;
-            Ok(state.layers.to_vec())
+            let old_code = |key: &B256| Ok(state.account(key)?.map(|account| account.code_hash));
+            match account_without_code(std::slice::from_ref(&content.block), old_code)? {
+                Some(key) => Err(ProposalError::MissingCode(key)),
+                None => Ok(state.layers.to_vec()),
+            }
         })?;
         layers.push(Layer { parent_root: self.root, content: content.clone() });
 
@@ -442,19 +445,6 @@ impl Opened<'_> {
         }
         let missing = || larkspur_store::Error::Damaged(format!("code {hash} is missing"));
         self.reader.code(&hash)?.ok_or_else(missing)
-    }
-
-    /// A block must bring the code of each account that it gives a new code hash. This store may have that code by
-    /// chance, and another node's store may not.
-    fn check_codes(&self, next: &Content) -> Result<()> {
-        for AccountChange { key, state, .. } in &next.block.accounts {
-            let hash = state.map_or(EMPTY_CODE, |state| state.code_hash);
-            let is_brought = hash == EMPTY_CODE || next.codes.contains_key(&hash);
-            if !is_brought && hash != self.code_hash(key)? {
-                return Err(ProposalError::MissingCode(*key));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -77,3 +77,4 @@ pub use read::{Cursor, OldBlocks, PartsRead, Reach, Reader, Scans, Sizes, Source
 pub use recovery::{Audit, Repair};
 pub use scrub::ParityCheck;
 pub use store::{Applied, Prepared, RootCheck, Sender, Store, Submitted, Written};
+pub use write::account_without_code;

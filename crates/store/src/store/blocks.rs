@@ -18,7 +18,7 @@ use super::{Store, Written};
 use crate::error::require;
 use crate::position::{NextBlock, Step};
 use crate::read::PartsRead;
-use crate::write::{Changes, Durability, Portions, StorageRoots, root_after};
+use crate::write::{Changes, Durability, Portions, StorageRoots, account_without_code, root_after};
 use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
 
 /// The lists of a plan take about this many times the size of its blocks, however short their deltas are.
@@ -58,7 +58,7 @@ pub enum Applied {
     Unchecked(Written),
     /// They do not finish the heal, and wait durably. The last is the [tip](Store::tip).
     Waiting(Written),
-    /// They do not lead from the base to their root. Nothing has changed, or a replay's writes are to be
+    /// They do not lead from the base to their root, or a validator's do not bring their new code. Nothing has changed, or a replay's writes are to be
     /// [rolled back](Store::must_reopen).
     WrongRoot,
     /// A validator's do not fit beside the base. Nothing has changed.
@@ -72,6 +72,9 @@ impl Store {
     /// [tip](Self::tip) or the base. A validator's must follow the base while the store has that.
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
         require(!blocks.is_empty(), "there is no block to apply")?;
+        let are_consecutive =
+            blocks.is_sorted_by(|a, b| b.0.number.checked_sub(a.0.number) == Some(1));
+        require(are_consecutive, "the blocks must be consecutive")?;
         if let Some(head) = self.head() {
             let (last, _) = &blocks[blocks.len() - 1];
             require(last.number > head.number || *last == head, DOES_NOT_FOLLOW)?;
@@ -138,6 +141,10 @@ impl Store {
         } else {
             self.last_blocks.bytes /= 2;
         }
+        // The plan has just read the accounts that this looks at.
+        if sender == Sender::Validator && self.lacks_code(&blocks, header)? {
+            return Ok(Applied::WrongRoot);
+        }
         match prepared.and_then(|prepared| self.replace_head(prepared, header.clone())) {
             Ok(()) => return Ok(Applied::Checked),
             Err(Error::Incomplete(_)) => return Ok(Applied::WrongRoot),
@@ -162,6 +169,15 @@ impl Store {
             Sender::Validator => Applied::MustReopen,
             Sender::Peer => Applied::Waiting(written),
         })
+    }
+
+    /// Whether a validator's `blocks` after the head fail to bring a code, which this store may have by chance. Earlier
+    /// releases have confirmed such blocks. So peers' blocks pass, and so do those that the store has had before damage.
+    fn lacks_code(&self, blocks: &[BlockBody], last: &TrustedHeader) -> Result<bool> {
+        let is_new = self.lost_base().is_none_or(|lost| lost.number < last.number);
+        let Some((_, head)) = self.reader.latest().filter(|_| is_new) else { return Ok(false) };
+        let old_code = |key: &B256| Ok(head.account(key)?.map(|account| account.code_hash));
+        Ok(account_without_code(blocks, old_code)?.is_some())
     }
 
     fn apply_over_heal(

@@ -37,6 +37,7 @@ pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::loss::plan_loss;
 pub(crate) use self::plan::{plan, plan_piece, plan_portions, plan_repacking};
 pub(crate) use self::portions::Portions;
+pub use self::root::account_without_code;
 pub(crate) use self::root::{root_after, root_in_order, root_of_pages_after};
 pub(crate) use self::set::{Batch, Layout, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};

@@ -80,6 +80,28 @@ fn root_after_changes<B: BlockChanges>(
     walk.root(old, changes, changes.taken()..changes.count()).map(Some)
 }
 
+/// The first account that `blocks` give another code hash than its `old_code`, without bringing that code. Such a block
+/// is wrong, even if some store has the code: another store may have collected it, or never have been sent it.
+pub fn account_without_code<B: BlockChanges>(
+    blocks: &[B],
+    old_code: impl Fn(&B256) -> Result<Option<B256>>,
+) -> Result<Option<B256>> {
+    let changes = Portions::new(blocks, &Options::default());
+    for of_account in changes.by_account(0..changes.count()) {
+        let key = changes.key(of_account.start);
+        let code = match merge(&changes, of_account, None, 0).update {
+            AccountUpdate::Delete => None,
+            AccountUpdate::Set(state) => Some(state.code_hash),
+            AccountUpdate::Patch(patch) => patch.code_hash,
+        };
+        let is_brought = code.is_none_or(|code| code == EMPTY_CODE || changes.has_code(&code));
+        if !is_brought && code != old_code(key)? {
+            return Ok(Some(*key));
+        }
+    }
+    Ok(None)
+}
+
 fn leaves_no_debt<B: BlockChanges>(
     debts: &Debts,
     index: &Index,

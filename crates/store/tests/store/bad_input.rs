@@ -69,7 +69,9 @@ fn a_header_that_does_not_follow_the_head_is_neither_committed_nor_applied() {
         let prepared = store.prepare(&blocks).unwrap();
         assert_refuses(&disk, "does not follow", || store.commit(prepared, header));
     }
+    let encoded = (right.clone(), blocks[0].encode());
     assert_refuses(&disk, "no block", || store.apply(&[], Sender::Peer));
+    assert_refuses(&disk, "consecutive", || store.apply(&[encoded.clone(), encoded], Sender::Peer));
     assert_refuses(&disk, "does not follow", || {
         store.apply(&[(earlier, blocks[0].encode())], Sender::Peer)
     });

@@ -1,11 +1,11 @@
 //! The roots of blocks that have no header yet, against those of `alloy-trie`.
 
-use alloy_primitives::B256;
-use larkspur_chain::{AccountChange, Block};
+use alloy_primitives::{B256, Bytes, keccak256};
+use larkspur_chain::{AccountChange, AccountState, Block, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Applied, Error, Store};
 
-use crate::world::{World, assert_consistent, confirm, options, submit};
+use crate::world::{World, apply, assert_consistent, confirm, options, submit};
 
 fn propose(store: &mut Store, blocks: &[Block]) -> Option<B256> {
     store.propose(blocks, blocks.last().unwrap().encode()).unwrap()
@@ -28,6 +28,58 @@ fn a_view_gives_the_root_of_later_blocks_however_far_the_store_has_gone_on() {
             }
         }
     }
+}
+
+#[test]
+fn a_plan_a_walk_of_the_index_and_a_view_give_one_root_for_any_run_of_blocks() {
+    for seed in 0..40 {
+        let mut world = World::new(seed);
+        let mut store = world.import(&SimFs::default(), options());
+        for count in [1, 3, 1, 2, 5] {
+            let block = |at| {
+                if (seed + at) % 7 == 0 { world.large_block(40, 40, 0xf0) } else { world.block() }
+            };
+            let blocks = Vec::from_iter((0..count).map(block));
+            let (_, view) = store.reader().latest().unwrap();
+            let roots = [
+                store.prepare(&blocks).unwrap().root(),
+                store.root_after(&blocks).unwrap().unwrap(),
+                view.root_after(&Vec::from_iter(&blocks)).unwrap(),
+            ];
+            assert_eq!(roots, [world.state.root(); 3], "seed {seed}, {count} blocks");
+            apply(&mut store, &blocks, world.header()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_block_that_does_not_bring_its_new_code_is_followed_and_never_confirmed() {
+    let mut store = World::new(4).import(&SimFs::default(), options());
+    let code = Bytes::from_static(b"a code that the store has");
+    let state = Some(AccountState { code_hash: keccak256(&code), ..AccountState::EMPTY });
+    let naming = |byte, codes| {
+        let change =
+            AccountChange { key: B256::repeat_byte(byte), state, ..AccountChange::default() };
+        [Block { accounts: vec![change], codes }]
+    };
+    let header_of = |store: &Store, blocks: &[Block]| {
+        let header = store.head().unwrap().child(
+            0,
+            store.root_after(blocks).unwrap().unwrap(),
+            &blocks[0].encode(),
+        );
+        TrustedHeader::vouched(header, header.hash())
+    };
+    // The second block leaves the account's code as it was, and need not bring that.
+    for blocks in [naming(1, vec![code]), naming(1, Vec::new())] {
+        let header = header_of(&store, &blocks);
+        confirm(&mut store, &blocks, header).unwrap();
+    }
+    let (blocks, head) = (naming(2, Vec::new()), store.head());
+    let header = header_of(&store, &blocks);
+    let applied = submit(&mut store, &blocks, header.clone());
+    assert!(matches!(applied, Ok(Applied::WrongRoot)) && store.head() == head, "{applied:?}");
+    apply(&mut store, &blocks, header).unwrap();
 }
 
 #[test]

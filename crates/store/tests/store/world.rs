@@ -433,6 +433,16 @@ pub(crate) fn write_pieces(store: &mut Store, blocks: &[Block]) -> larkspur_stor
     store.roll_forward(blocks, Default::default()).map(drop)
 }
 
+/// `blocks` with consecutive headers, of which only the last has the right root.
 fn encoded(blocks: &[Block], header: &TrustedHeader) -> Vec<(TrustedHeader, Bytes)> {
-    blocks.iter().map(|block| (header.clone(), block.encode())).collect()
+    let with_header = |(back, block): (usize, &Block)| {
+        let earlier = Header { number: header.number - back as u64, ..**header };
+        let own = if back == 0 {
+            header.clone()
+        } else {
+            TrustedHeader::vouched(earlier, earlier.hash())
+        };
+        (own, block.encode())
+    };
+    blocks.iter().rev().enumerate().rev().map(with_header).collect()
 }

@@ -46,7 +46,9 @@ pub enum Rejection {
     #[error("its parent is not this node's block of that number, which is {0}")]
     WrongParent(B256),
     /// Applying it does not give the state that its header names.
-    #[error("it has the wrong root: applying it gives another, or leaves an account without code")]
+    #[error(
+        "it has the wrong root: applying it gives another, or it does not bring the code that it gives an account"
+    )]
     WrongRoot,
     /// Another signed header, with this hash, has its number.
     #[error("the validators have already signed another header for that number, {0}")]
