@@ -1,13 +1,13 @@
 //! What a node leaves in its folder so that `larkspur block` can judge that folder once the node has stopped.
 //!
-//! The file is empty if the node was given peers: nothing is built on such a folder. Otherwise it has the node's network
-//! file. On a full disk it has one zero byte instead, which takes no room, as it does after releases 0.3.0 and 0.4.0.
+//! The file is empty if the node was given peers: nothing is built on such a folder. Otherwise it has a checksum and the
+//! node's network file. A crash or a full disk can leave other bytes instead, and releases 0.3.0 and 0.4.0 leave one zero.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
+use alloy_primitives::keccak256;
 use larkspur_chain::Network;
 use tracing::warn;
 
@@ -31,29 +31,33 @@ impl LastRun {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Self::Unknown),
             Err(error) => Err(error),
             Ok(text) if text.is_empty() => Ok(Self::WithPeers),
-            Ok(text) => {
-                let network = Network::parse(&String::from_utf8_lossy(&text));
-                Ok(Self::Alone(network.ok().map(Box::new)))
-            }
+            Ok(text) => Ok(Self::Alone(network_in(&text).map(Box::new))),
         }
     }
 
     /// Durably notes it in `datadir`, which the caller must have to itself.
     pub fn save(&self, datadir: &DataDir) -> io::Result<()> {
+        let text = match self {
+            Self::Unknown => return Ok(()),
+            Self::WithPeers => String::new(),
+            Self::Alone(None) => "\0".to_owned(),
+            Self::Alone(Some(network)) => with_checksum(&terms(network)),
+        };
         let path = datadir.last_run();
-        match self {
-            Self::Unknown => Ok(()),
-            Self::WithPeers => write(&path, |_| Ok(())),
-            Self::Alone(network) => write(&path, |mut file| {
-                let is_written =
-                    network.as_ref().is_some_and(|it| file.write_all(terms(it).as_bytes()).is_ok());
-                if !is_written {
-                    file.set_len(0)?;
-                    file.set_len(1)?;
-                }
-                Ok(())
-            }),
+        // A copy of the folder by hard links would share it.
+        if path.metadata().is_ok_and(|file| file.nlink() > 1) {
+            fs::remove_file(&path)?;
         }
+        // It is changed in place, since a disk can be too full for a new file.
+        let mut options = File::options();
+        let file = options.write(true).create(true).truncate(false).mode(0o600).open(&path)?;
+        if !fs::read(&path).is_ok_and(|old| old == text.as_bytes()) {
+            // The length alone says whether there were peers, so no crash and no lack of room may get that wrong.
+            file.set_len(text.len() as u64)?;
+            file.write_all_at(text.as_bytes(), 0).ok();
+        }
+        file.sync_all()?;
+        sync_name(&path)
     }
 }
 
@@ -73,14 +77,12 @@ pub(crate) fn terms(network: &Network) -> String {
     Network { handovers: Vec::new(), bootnodes: Vec::new(), ..network.clone() }.to_toml()
 }
 
-/// The file is changed in place, since a disk can be too full for a new one. A crash leaves it empty, which refuses.
-fn write(path: &Path, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
-    // A copy of the folder by hard links would share it.
-    if path.metadata().is_ok_and(|file| file.nlink() > 1) {
-        fs::remove_file(path)?;
-    }
-    let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    fill(&file)?;
-    file.sync_all()?;
-    sync_name(path)
+fn with_checksum(text: &str) -> String {
+    format!("{}\n{text}", keccak256(text))
+}
+
+fn network_in(noted: &[u8]) -> Option<Network> {
+    let noted = str::from_utf8(noted).ok()?;
+    let (_, text) = noted.split_once('\n')?;
+    Network::parse(text).ok().filter(|_| with_checksum(text) == noted)
 }

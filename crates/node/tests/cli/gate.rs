@@ -336,3 +336,18 @@ fn the_nodes_own_time_is_fresh_however_long_the_call_has_waited() {
     });
     assert!(answer["result"].is_string(), "{answer}");
 }
+
+#[test]
+fn a_torn_note_of_the_last_run_costs_a_stopped_node_only_its_handovers_without_the_network_file() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let heir = place.output("key new c.key");
+    let handover = format!("block changes.json --datadir data --next-validator {heir}");
+    place.output(&handover);
+    let note = std::fs::read_to_string(place.path("data/vote.larkspur-lock")).unwrap();
+    place.write("data/vote.larkspur-lock", note.trim_end());
+    place.output("block changes.json --datadir data");
+    place.refuses(&handover, 1, &["--network"]);
+    place.output(&format!("{handover} --network network.toml"));
+}
