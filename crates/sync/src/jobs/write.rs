@@ -113,6 +113,8 @@ impl Change {
 pub struct WriteResult {
     pub(crate) outcome: Outcome,
     pub(crate) held: Held,
+    /// The hash of the submitted block that it was for, if it was for one.
+    pub(crate) submitted: Option<B256>,
 }
 
 #[derive(Debug)]
@@ -185,6 +187,10 @@ impl Write {
 
     fn make(self, store: &mut Store, go_on: impl Fn() -> bool) -> Result<Option<WriteResult>> {
         store.allow_giving_up(self.given_up);
+        let submitted = match &self.change {
+            Change::Submitted { header, .. } | Change::Confirmed(_, header) => Some(header.hash()),
+            _ => None,
+        };
         let outcome = match self.change {
             Change::Proven(proven, pivot) => Outcome::Stored(store.write_packed(pivot, &proven)?),
             Change::Healed(spans, pivot) => {
@@ -239,7 +245,7 @@ impl Write {
                 Outcome::Saved
             }
         };
-        Ok(Some(WriteResult { outcome, held: Held::of(store) }))
+        Ok(Some(WriteResult { outcome, held: Held::of(store), submitted }))
     }
 }
 

@@ -442,9 +442,14 @@ impl Submissions {
         Some((change, header.clone()))
     }
 
-    /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
-    pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
-        let Some(submission) = self.writing.take() else { return false };
+    /// Takes in the outcome of a write. Returns whether that was for a `submitted` block, which is named by its hash.
+    pub(super) fn on_written(
+        &mut self,
+        submitted: Option<B256>,
+        outcome: Result<(), Rejection>,
+    ) -> bool {
+        let is_its_write = |it: &mut Submission| submitted == Some(it.header.hash());
+        let Some(submission) = self.writing.take_if(is_its_write) else { return false };
         if outcome == Err(Rejection::NoRoom) {
             self.without_room = Some(submission.header.hash());
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Applied, ChainNotes, Position};
 
@@ -71,7 +72,8 @@ impl Syncer {
     }
 
     /// Takes in the result of the oldest write.
-    pub(crate) fn on_written(&mut self, WriteResult { outcome, held }: WriteResult, now: Duration) {
+    pub(crate) fn on_written(&mut self, result: WriteResult, now: Duration) {
+        let WriteResult { outcome, held, submitted } = result;
         self.held = held;
         self.on_tree_changed(now);
         if self.held.newest.is_none() {
@@ -94,7 +96,7 @@ impl Syncer {
             }
             Outcome::Saved => {
                 self.backlog.end_write(false);
-                self.submissions.on_written(Ok(()));
+                self.submissions.on_written(submitted, Ok(()));
                 if self.is_applying_blocks() {
                     self.on_complete();
                 }
@@ -103,35 +105,35 @@ impl Syncer {
                 self.backlog.end_write(true);
                 self.on_advanced(now);
             }
-            Outcome::Applied(applied) => self.on_applied(applied, now),
+            Outcome::Applied(applied) => self.on_applied(applied, submitted, now),
         }
         self.pace.on_written(|write| self.backlog.is_written(write), now);
     }
 
-    fn on_applied(&mut self, applied: Applied, now: Duration) {
+    fn on_applied(&mut self, applied: Applied, submitted: Option<B256>, now: Duration) {
         let tip = self.held.tip.clone().expect("blocks go only to a store that has a base");
         let unchecked = Err(Rejection::Unchecked(tip.number.saturating_add(1)));
         match applied {
             Applied::Checked => {
                 self.backlog.end_write(true);
-                self.submissions.on_written(Ok(()));
+                self.submissions.on_written(submitted, Ok(()));
                 self.on_advanced(now);
             }
             Applied::Unchecked(stored) => {
                 self.on_stored(stored);
-                self.submissions.on_written(unchecked);
+                self.submissions.on_written(submitted, unchecked);
                 self.on_advanced(now);
             }
             Applied::Waiting(stored) => {
                 self.on_stored(stored);
-                self.submissions.on_written(unchecked);
+                self.submissions.on_written(submitted, unchecked);
                 self.follower
                     .on_blocks_fell_short(tip, self.held.position.progress().highest_target);
                 self.mode = Mode::Partial;
             }
             Applied::WrongRoot => {
                 self.backlog.end_write(true);
-                if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
+                if !self.submissions.on_written(submitted, Err(Rejection::WrongRoot)) {
                     tracing::warn!(
                         "a signed block does not give its header's root; healing instead"
                     );
@@ -145,7 +147,7 @@ impl Syncer {
             }
             Applied::NoRoom => {
                 self.backlog.end_write(true);
-                self.submissions.on_written(Err(Rejection::NoRoom));
+                self.submissions.on_written(submitted, Err(Rejection::NoRoom));
                 self.on_complete();
             }
             Applied::MustReopen => {
