@@ -195,6 +195,12 @@ func upgradeInHeal(name string, peerReturns bool) story {
 		last := t.chain.head()
 		t.leaveHealing()
 		t.upgradeAt(last)
+		if olderHasLark3() {
+			// That release has saved the headers which show these blocks to be in the chain, so only a new block is a vote.
+			t.hand(t.chain, last.Number+1)
+			last = t.chain.head()
+			t.chain.grow()
+		}
 		t.refusesWith(t.chain.all()[last.Number+1], "larkspur go-on", "this node is behind")
 		t.until("votes", "it has written no block without word from a peer", func(s status) bool { return s.Root != nil && *s.Root == last.Root })
 		if peerReturns {
