@@ -77,8 +77,9 @@ pub(super) struct Caches {
     pub places: Cache<B256, crate::BlockRef>,
     /// Transactions whose signed bytes the node has seen, by hash.
     pub signed: Cache<B256, Signed>,
-    /// The sender and nonce of each that the source has taken or shown.
-    pub pooled: Cache<(Address, u64), ()>,
+    /// The sender and nonce of each that the source has taken or shown, or may have taken. With each is the number of the
+    /// block before which the pool must have it.
+    pub pooled: Cache<(Address, u64), u64>,
 }
 
 impl Caches {

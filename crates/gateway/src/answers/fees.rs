@@ -20,12 +20,16 @@ use crate::SourceError;
 
 const HISTORY: &str = "eth_feeHistory";
 
+/// Clients print a ratio with more or fewer digits. Another number of blobs changes it by far more than this.
+const RATIO_ROUNDING: f64 = 1e-5;
+
 /// The parts of the source's history that show how its chain sets fees.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 struct Given {
     base_fee_per_gas: Vec<U128>,
     base_fee_per_blob_gas: Option<Vec<U128>>,
+    blob_gas_used_ratio: Option<Vec<f64>>,
 }
 
 impl Chain<'_> {
@@ -51,9 +55,13 @@ impl Chain<'_> {
                 Some(used) => ratio(used, self.blob_params(header)?.max_blob_gas_per_block()),
             });
         }
-        let (base_fee, blob_fee) = self.fees_after(&*self.link(self.head.hash())?)?;
+        let head = self.link(self.head.hash())?;
+        let (base_fee, blob_fee) = self.fees_after(&head)?;
         base_fees.push(U64::from(base_fee));
         blob_fees.push(U128::from(blob_fee));
+        if head.header()?.base_fee_per_gas.is_some() {
+            self.compare_fees(&blocks, base_fee, &blob_fees, &blob_ratios)?;
+        }
         let mut history = json!({
             "oldestBlock": U64::from(blocks.first().map_or(0, |it| it.number)),
             "baseFeePerGas": base_fees,
@@ -73,23 +81,40 @@ impl Chain<'_> {
         let Some(base_fee) = header.next_block_base_fee(BaseFeeParams::ethereum()) else {
             return Ok((0, 0));
         };
-        let own_blob_fee = self.blob_gas_price(block)?;
         let blob_fee = match header.excess_blob_gas.zip(header.blob_gas_used) {
-            None | Some((0, 0)) => own_blob_fee,
+            None | Some((0, 0)) => self.blob_gas_price(block)?,
             Some(_) => header.next_block_blob_fee(self.blob_params(header)?).unwrap_or(0),
         };
-        self.ask(HISTORY, json!(["0x1", U64::from(block.number), []]), |text| {
+        Ok((base_fee, blob_fee))
+    }
+
+    /// Fails if the source has another figure for any of those that Ethereum's rules or the list of forks have given.
+    fn compare_fees(
+        &self,
+        blocks: &[Arc<Link>],
+        next_base_fee: u64,
+        blob_fees: &[U128],
+        blob_ratios: &[f64],
+    ) -> Result<()> {
+        let has_blobs = |it: &Arc<Link>| it.header().is_ok_and(|it| it.excess_blob_gas.is_some());
+        let count = blocks.iter().filter(|it| has_blobs(it)).count();
+        let range = json!([U64::from(count.max(1)), U64::from(self.head.number), []]);
+        self.ask(HISTORY, range, |text| {
             let given = parse::<Option<Given>>(HISTORY, text)?.ok_or(AnswerError::Lacks("fees"))?;
-            let [_, next] = given.base_fee_per_gas[..] else {
+            let [_, .., next] = given.base_fee_per_gas[..] else {
                 return Err(SourceError::Malformed(HISTORY).into());
             };
-            let theirs = given.base_fee_per_blob_gas.unwrap_or_default();
-            let has_other_blob_fee = header.excess_blob_gas.is_some()
-                && theirs.first().is_some_and(|it| *it != U128::from(own_blob_fee));
-            if next != U128::from(base_fee) || has_other_blob_fee {
+            // A source may give fewer blocks than were asked for, and they are then the newest.
+            let their_fees = given.base_fee_per_blob_gas.unwrap_or_default();
+            let mut fees = their_fees.iter().rev().zip(blob_fees.iter().rev());
+            let their_ratios = given.blob_gas_used_ratio.unwrap_or_default();
+            let mut ratios = their_ratios.iter().rev().zip(blob_ratios.iter().rev());
+            let has_other_blob_fees = fees.any(|(theirs, ours)| theirs != ours)
+                || ratios.any(|(theirs, ours)| (theirs - ours).abs() > RATIO_ROUNDING);
+            if next != U128::from(next_base_fee) || (count > 0 && has_other_blob_fees) {
                 return Err(Unproved::OtherFees.into());
             }
-            Ok((base_fee, blob_fee))
+            Ok(())
         })
     }
 

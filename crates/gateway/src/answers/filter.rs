@@ -1,5 +1,6 @@
 //! Which logs a client wants.
 
+use alloy_consensus::{EMPTY_ROOT_HASH, Header};
 use alloy_primitives::{Address, B256, Bloom, BloomInput};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -30,21 +31,26 @@ impl Filter {
             && self.topics.iter().zip(topics).all(allows)
     }
 
-    /// Whether a block with this bloom may have such a log.
-    pub(super) fn may_match(&self, bloom: &Bloom) -> bool {
+    /// Whether the block of `header` may have such a log. Some chains leave their blooms empty, so an empty bloom shows nothing.
+    pub(super) fn may_match(&self, header: &Header) -> bool {
         fn has_any(bloom: &Bloom, choices: &[impl AsRef<[u8]>]) -> bool {
             choices.is_empty()
                 || choices.iter().any(|it| bloom.contains_input(BloomInput::Raw(it.as_ref())))
         }
-        !bloom.is_zero()
-            && has_any(bloom, &self.addresses)
-            && self.topics.iter().all(|it| has_any(bloom, it))
+        let bloom = &header.logs_bloom;
+        if bloom.is_zero() {
+            return header.receipts_root != EMPTY_ROOT_HASH;
+        }
+        has_any(bloom, &self.addresses) && self.topics.iter().all(|it| has_any(bloom, it))
     }
 
     /// The parameters of `eth_getLogs` for these `blocks`.
     pub(super) fn params(&self, mut blocks: Value) -> Value {
         let topics = Vec::from_iter(self.topics.iter().map(|it| (!it.is_empty()).then_some(it)));
-        blocks["address"] = json!(self.addresses);
+        // Some clients take an empty list to allow no address.
+        if !self.addresses.is_empty() {
+            blocks["address"] = json!(self.addresses);
+        }
         blocks["topics"] = json!(topics);
         json!([blocks])
     }

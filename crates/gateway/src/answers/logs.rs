@@ -1,4 +1,4 @@
-//! Logs, from the proved receipts of every block whose bloom allows a match.
+//! Logs, from the proved receipts of every block whose bloom allows a match, or is empty.
 //!
 //! The source's own index of logs is not used, so a hole in it cannot hide one.
 
@@ -57,11 +57,7 @@ impl Chain<'_> {
     pub fn logs_in_block(&self, hash: B256, filter: &Filter) -> Result<String> {
         let link = self.find(BlockRef::Hash(hash))?.ok_or(AnswerError::NotOnChain)?;
         let proved = link.header().and_then(|header| {
-            let blocks = if filter.may_match(&header.logs_bloom) {
-                std::slice::from_ref(&link)
-            } else {
-                &[]
-            };
+            let blocks = if filter.may_match(header) { std::slice::from_ref(&link) } else { &[] };
             self.search(blocks, link.number, filter)
         });
         self.or_trusted(proved, || {
@@ -84,7 +80,7 @@ impl Chain<'_> {
             let numbers = (start..=last).take(HEADERS_AT_ONCE as usize);
             let hashes = numbers.map(|it| self.linked_hash(it)).collect::<Result<Vec<_>>>()?;
             for link in self.links(&hashes)? {
-                if !filter.may_match(&link.header()?.logs_bloom) {
+                if !filter.may_match(link.header()?) {
                     continue;
                 }
                 if candidates.len() == MAX_RECEIPTS {
@@ -141,10 +137,11 @@ impl Chain<'_> {
     /// All logs of a block that a subscriber gains or loses, on whichever branch it is.
     pub fn all_logs(&self, hash: B256) -> Result<Vec<Log>> {
         let proved = self.link(hash).and_then(|link| {
-            if link.header()?.logs_bloom.is_zero() {
+            let receipts = self.receipts(&link)?;
+            if receipts.0.iter().all(|it| it.logs().is_empty()) {
                 return Ok(Vec::new());
             }
-            let (body, receipts) = (self.body(&link)?, self.receipts(&link)?);
+            let body = self.body(&link)?;
             Ok(Executed::new(&link, &body, &receipts)?.logs().map(|it| Log::proved(&it)).collect())
         });
         self.or_trusted(proved, || {

@@ -27,6 +27,9 @@ const POOL_OF: &str = "txpool_contentFrom";
 /// other may be a timeout, or a proxy's word for a backend that failed after it had taken the transaction.
 const NOT_SENT_CODES: [i64; 4] = [-32700, -32602, -32003, -32005];
 
+/// A transaction that some backend has taken reaches every pool, or a block, within so many blocks.
+const SPREADING_BLOCKS: u64 = 3;
+
 const METHOD_NOT_FOUND: i64 = -32601;
 
 impl Answers {
@@ -72,7 +75,15 @@ impl Answers {
             Err(failure) => Err(AnswerError::MaybeSent(failure)),
         };
         if let Some((_, sender, nonce)) = sent {
-            self.caches.pooled.insert((sender, nonce), ());
+            let expected_until = match &outcome {
+                Err(AnswerError::MaybeSent(_)) => {
+                    let now = known.heard_number().max(head.map(|it| it.number)).unwrap_or(0);
+                    let earlier = self.caches.pooled.get(&(sender, nonce)).unwrap_or(0);
+                    earlier.max(now + SPREADING_BLOCKS)
+                }
+                _ => u64::MAX,
+            };
+            self.caches.pooled.insert((sender, nonce), expected_until);
         }
         outcome
     }
@@ -84,7 +95,7 @@ impl Answers {
             return Ok(false);
         }
         self.note_signed(signed.hash, signed.sender()?, fields.nonce());
-        self.caches.pooled.insert((signed.sender()?, fields.nonce()), ());
+        self.caches.pooled.insert((signed.sender()?, fields.nonce()), u64::MAX);
         Ok(true)
     }
 
@@ -101,7 +112,10 @@ impl Answers {
 
 fn is_not_sent(failure: &SourceError) -> bool {
     match failure {
-        SourceError::NoMethod(..) | SourceError::Objects { .. } | SourceError::OverShare => true,
+        SourceError::NoMethod(..)
+        | SourceError::Objects { .. }
+        | SourceError::OverShare
+        | SourceError::Paused => true,
         SourceError::Refused(_, Some(code)) => NOT_SENT_CODES.contains(code),
         _ => false,
     }
@@ -113,6 +127,9 @@ impl Chain<'_> {
     pub fn pending_nonce(&self, sender: Address, latest: u64) -> Result<u64> {
         self.answers.check_chain(self.source()?)?;
         let is_seen = |nonce: u64| self.caches.pooled.get(&(sender, nonce)).is_some();
+        let is_expected = |nonce: u64| {
+            self.caches.pooled.get(&(sender, nonce)).is_some_and(|until| self.head.number < until)
+        };
         let mut pending = latest;
         for _ in 0..ATTEMPTS {
             match self.source()?.ask::<U64>(COUNT, json!([sender, "pending"])) {
@@ -122,14 +139,14 @@ impl Chain<'_> {
                 Err(failure) => return Err(failure.into()),
             }
             // The pool may have dropped a transaction that it took, or only this backend may lack it.
-            if !is_seen(pending) {
+            if !is_expected(pending) {
                 break;
             }
         }
         if self.answers.trusts_source {
             return Ok(pending);
         }
-        if is_seen(pending) {
+        if is_expected(pending) {
             return Err(Unproved::MissingFromPool(pending).into());
         }
         if !(latest..pending).all(is_seen) {

@@ -145,17 +145,25 @@ fn a_chain_with_headers_types_or_blob_prices_of_its_own_is_passed_on_only_from_a
 fn a_chain_that_sets_fees_in_its_own_way_has_a_history_only_from_a_trusted_source() {
     let chain = chain_of(CHAIN_ID, 2);
     let source = Source::of(&chain);
-    for (name, index) in [("baseFeePerGas", 1), ("baseFeePerBlobGas", 0)] {
+    let hashes = [chain.blocks[1].hash, chain.head().hash];
+    for (name, index, figure) in [
+        ("baseFeePerGas", 2, json!("0x99")),
+        ("baseFeePerBlobGas", 0, json!("0x99")),
+        ("baseFeePerBlobGas", 1, json!("0x99")),
+        ("baseFeePerBlobGas", 2, json!("0x99")),
+        ("blobGasUsedRatio", 0, json!(0.9)),
+        ("blobGasUsedRatio", 1, json!(0.9)),
+    ] {
         let other = Scripted(|method, params| {
             let mut result = source.call(method, params)?;
             if method == "eth_feeHistory" {
-                result[name][index] = json!("0x99");
+                result[name][index] = figure.clone();
             }
             Ok(result)
         });
-        let ask = |node: Node| node.ask(&other, |it| it.fee_history(&[chain.head().hash], &[]));
+        let ask = |node: Node| node.ask(&other, |it| it.fee_history(&hashes, &[]));
         assert_is_unproved(ask(Node::at(&chain)), Unproved::OtherFees);
-        assert_eq!(ask(Node::at(&chain).trusting()).unwrap()[name][index], "0x99");
+        assert_eq!(ask(Node::at(&chain).trusting()).unwrap()[name][index], figure);
     }
 }
 
@@ -229,4 +237,33 @@ fn each_attempt_at_an_old_hash_gets_further_however_few_calls_it_has_time_for() 
             assert_eq!((0..40).find_map(attempt), Some(chain.blocks[2].hash), "{calls} calls");
         }
     }
+}
+
+#[test]
+fn the_logs_of_a_block_whose_header_has_an_empty_bloom_are_found() {
+    let mut chain = chain_of(CHAIN_ID, 1);
+    chain.leaves_blooms_empty = true;
+    let block = chain.mine(&[sign(CHAIN_ID, 3, 0, 0)]).clone();
+    let logs = Value::from_iter(block.logs().cloned());
+    assert_ne!(logs, json!([]));
+    let source = Source::of(&chain);
+    let filter = Filter { addresses: vec![crate::model::emitter(0)], topics: Vec::new() };
+    for node in [Node::at(&chain), Node::at(&chain).trusting()] {
+        assert_eq!(node.ask(&source, |it| it.logs_in_range(2..=2, &filter)).unwrap(), logs);
+        assert_eq!(node.ask(&source, |it| it.logs_in_block(block.hash, &filter)).unwrap(), logs);
+        assert_eq!(node.with(&source, |it| it.all_logs(block.hash)).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_search_of_any_address_is_passed_on_without_an_empty_list_of_addresses() {
+    let chain = chain_of(CHAIN_ID, 130);
+    let source = Source::of(&chain);
+    let strict = Scripted(|method, params: Value| match params[0]["address"] == json!([]) {
+        true => Ok(json!([])),
+        false => source.call(method, params),
+    });
+    let node = Node::at(&chain).trusting();
+    let logs = node.ask(&strict, |it| it.logs_in_range(0..=130, &Filter::default())).unwrap();
+    assert_eq!(logs, Value::from_iter(chain.blocks.iter().flat_map(Block::logs).cloned()));
 }

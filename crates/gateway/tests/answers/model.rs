@@ -142,6 +142,7 @@ pub(crate) struct Model {
     pub pool: Vec<TxEnvelope>,
     /// What the next block has, but for its number, its parent and what its body decides.
     pub template: Header,
+    pub leaves_blooms_empty: bool,
 }
 
 impl Model {
@@ -152,6 +153,7 @@ impl Model {
             abandoned: Vec::new(),
             pool: Vec::new(),
             template,
+            leaves_blooms_empty: false,
         };
         model.mine(&[]);
         model
@@ -176,6 +178,7 @@ impl Model {
         let withdrawal =
             Withdrawal { index: number, validator_index: 1, address: emitter(9), amount: 5 };
         let withdrawals = vec![withdrawal; number as usize % 2];
+        let bloom = receipts.iter().fold(Bloom::ZERO, |bloom, it| bloom | *it.logs_bloom());
         let header = Header {
             number,
             parent_hash: self.blocks.last().map_or(B256::ZERO, |it| it.hash),
@@ -183,7 +186,7 @@ impl Model {
             receipts_root: calculate_receipt_root(&receipts),
             ommers_hash: calculate_ommers_root(&uncles),
             withdrawals_root: Some(calculate_withdrawals_root(&withdrawals)),
-            logs_bloom: receipts.iter().fold(Bloom::ZERO, |bloom, it| bloom | *it.logs_bloom()),
+            logs_bloom: if self.leaves_blooms_empty { Bloom::ZERO } else { bloom },
             base_fee_per_gas: Some(BASE_FEE),
             gas_used: receipts.last().map_or(0, ReceiptEnvelope::cumulative_gas_used),
             blob_gas_used: Some(transactions.iter().filter_map(|it| it.blob_gas_used()).sum()),

@@ -243,3 +243,24 @@ fn a_refused_transaction_accounts_for_no_nonce_and_another_hash_is_no_success() 
     });
     assert!(matches!(send(&node, &lying, &sent), Err(AnswerError::MaybeSent(_))));
 }
+
+#[test]
+fn a_send_that_fails_keeps_the_pending_nonce_from_its_sender_for_three_blocks_at_most() {
+    let unclear = SourceError::Refused("eth_sendRawTransaction", Some(-32000));
+    for (failure, blocks) in [(unclear, 3), (SourceError::Paused, 0)] {
+        let mut chain = chain_of(CHAIN_ID, 2);
+        let (mut node, source) = (Node::at(&chain), Source::of(&chain));
+        let failing = Scripted(|method, params| match method {
+            "eth_sendRawTransaction" => Err(failure.clone()),
+            _ => source.call(method, params),
+        });
+        send(&node, &failing, &sign(CHAIN_ID, KEY, 0, 0)).unwrap_err();
+        let nonce = |node: &Node| node.with(&source, |it| it.pending_nonce(sender(KEY), 0)).ok();
+        for _ in 0..blocks {
+            assert_eq!(nonce(&node), None);
+            chain.mine(&[]);
+            node.move_to(&chain);
+        }
+        assert_eq!(nonce(&node), Some(0));
+    }
+}

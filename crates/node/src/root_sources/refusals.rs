@@ -15,7 +15,7 @@ const NO_METHOD_WORDS: [&str; 7] = [
 ];
 
 /// The refusals of a transaction or of a search for logs that clients know by their words, and act on.
-const OBJECTIONS: [&str; 26] = [
+const OBJECTIONS: [&str; 37] = [
     "already known",
     "nonce too low",
     "nonce too high",
@@ -36,6 +36,17 @@ const OBJECTIONS: [&str; 26] = [
     "oversized data",
     "max initcode size exceeded",
     "txpool is full",
+    "address already reserved",
+    "authority already reserved",
+    "account limit exceeded",
+    "in-flight transaction limit reached",
+    "gapped-nonce tx from delegated accounts",
+    "future transaction tries to replace pending",
+    "transaction blob limit exceeded",
+    "blobless blob transaction",
+    "kzg verification error",
+    "wrong sidecar format",
+    "must have at least one authorization tuple",
     "typed transaction too short",
     "rlp:",
     "block range",
@@ -58,7 +69,10 @@ const SYNONYMS: [(&str, &[&str]); 11] = [
     ("nonce too high", &["noncegap"]),
     ("transaction underpriced", &["feetoolow"]),
     ("gas price below minimum", &["gas price below configured minimum"]),
-    ("insufficient funds", &["insufficientfunds", "upfront cost exceeds"]),
+    (
+        "insufficient funds",
+        &["insufficientfunds", "upfront cost exceeds", "upfront gas cost exceeds"],
+    ),
     ("intrinsic gas too low", &["intrinsic gas exceeds"]),
     ("exceeds block gas limit", &["gaslimitexceeded"]),
     ("exceeds the configured cap", &["transaction fee cap exceeded"]),

@@ -155,7 +155,7 @@ fn the_history_of_fees_is_worked_out_whatever_the_source_alters_and_a_backup_kee
     proved.serve(|method, _, reply| {
         if method == "eth_feeHistory" {
             reply["result"]["oldestBlock"] = json!("0x9");
-            reply["result"]["baseFeePerBlobGas"][1] = json!("0x9");
+            reply["result"]["gasUsedRatio"][0] = json!(0.9);
             reply["result"]["reward"] = json!([["0x9", "0x9"]]);
         }
     });
