@@ -46,6 +46,16 @@ pub enum SourceError {
          that chain, or if its chain is the right one, start the node with --forget-finalized {1}"
     )]
     LeavesFinalized(u64, alloy_primitives::B256),
+    #[error(
+        "does not have block {lacked}, which must link its head to block {number}, which this node has given as \
+         finalized. Name a source that has the old headers, or start the node with --forget-finalized {hash}"
+    )]
+    LacksLinkToFinalized { lacked: u64, number: u64, hash: alloy_primitives::B256 },
+    #[error(
+        "is on a chain that has none of this node's blocks {lowest} to {highest}. If that chain is the right one, \
+         start the node once with --trust-root-source"
+    )]
+    SharesNoBlock { lowest: u64, highest: u64 },
     #[error("gives a header of block {0} whose fields do not have its hash")]
     AlteredHeader(u64),
     #[error("names block {0}, which is too far from our head to be linked")]
@@ -66,4 +76,19 @@ pub enum SourceError {
     NoCallAtHead,
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
+}
+
+impl SourceError {
+    /// Whether it says why a head is not followed, and so will likely hold for the next head too.
+    pub(crate) fn refuses_head(&self) -> bool {
+        matches!(
+            self,
+            Self::LeavesFinalized(..)
+                | Self::LacksLinkToFinalized { .. }
+                | Self::SharesNoBlock { .. }
+                | Self::OtherChain { .. }
+                | Self::OtherGenesis
+                | Self::UnknownChain(_)
+        )
+    }
 }

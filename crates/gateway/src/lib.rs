@@ -16,7 +16,7 @@ pub use forks::{FORKS_FILE, ForkList, NoRules, forks_to_list};
 pub use handshake::{DESCRIPTION_METHOD, Description};
 pub use header::{encoded_header, hashed_header, vouched_header};
 pub use heads::{
-    BlockRef, Call, Canonical, Due, Follower, FollowerConfig, FollowerNotes, FollowerStatus, Tag,
-    link_tag, tagged_block,
+    BlockRef, Call, Canonical, Due, Follower, FollowerConfig, FollowerNotes, FollowerStatus, Run,
+    Tag, link_tag, tagged_block,
 };
 pub use upstream::Upstream;

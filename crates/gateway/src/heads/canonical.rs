@@ -72,7 +72,7 @@ impl Canonical {
 
     pub(super) fn notes(&self) -> FollowerNotes {
         let Self { safe, finalized, descendant, .. } = *self;
-        FollowerNotes { safe, finalized, descendant, newest: None }
+        FollowerNotes { safe, finalized, descendant, newest: None, walked: None }
     }
 
     pub(super) fn floor(&self) -> Option<BlockRef> {

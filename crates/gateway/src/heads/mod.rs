@@ -2,9 +2,10 @@
 //!
 //! A source is trusted for its head alone, and may be many machines of which some are late. So there are three rules:
 //!
-//! 1. Our head is left only for a newer one, by date and then by number. No late or abandoned head ever returns.
-//! 2. A new head counts once parent hashes link it to our blocks, and nothing is read meanwhile. One that they do
-//!    not link must be shown to be of our chain.
+//! 1. Our head is left only for a newer one, by date and then by number. No late or abandoned head ever returns. The
+//!    one exception is a head from the future, which no client has read.
+//! 2. A new head counts once parent hashes link it to our blocks, and nothing is read meanwhile. If the source lacks
+//!    a header on the way, the head must be shown to have our chain id.
 //! 3. The highest block that was given as `finalized` is a floor. A head that does not descend from it is refused.
 //!
 //! The [`Follower`] says which calls are due at each source, and takes their answers with the time.
@@ -28,6 +29,7 @@ use self::fetch::{Head, is_newer};
 use self::source::{Round, Source};
 pub use self::status::FollowerStatus;
 pub use self::tags::{Tag, link_tag, tagged_block};
+pub use self::walk::Run;
 use self::walk::{Own, Progress, Walk};
 use crate::SourceError;
 
@@ -49,6 +51,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Older heads in a row are put down to a balancer's late backend for the time of so many polls, which is under a root
 /// interval. After that the chain may really have gone back.
 const LATE_POLLS: u32 = 8;
+
+/// A walk is saved each time that it has passed so many more headers.
+const SAVED_WALK_STEP: u64 = 256;
 
 /// What the network file says.
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +95,8 @@ pub struct FollowerNotes {
     pub descendant: Option<BlockRef>,
     /// The newest head that a source has named, if the store may not show it.
     pub newest: Option<TrustedHeader>,
+    /// How far a long walk has come, so that a restart need not begin it again.
+    pub walked: Option<Run>,
 }
 
 /// What to do next about one source.
@@ -109,6 +116,9 @@ pub struct Follower {
     own: Own,
     /// The last head that the store did not show when it was taken.
     noted_head: Option<TrustedHeader>,
+    walked: Option<Run>,
+    /// A header with a later date is from the future, and cannot be read.
+    latest_date_ms: u64,
     sources: Vec<Source>,
 }
 
@@ -124,6 +134,9 @@ impl Follower {
         let head = held.last().map(Head::of_store);
         let claim = notes.newest.clone();
         let claim = claim.filter(|it| head.as_ref().is_none_or(|ours| is_newer(it, &ours.header)));
+        let walked = notes.walked.filter(|run| {
+            run.lower <= run.upper && held.iter().all(|it| it.number < run.lower.number)
+        });
         let canonical = Canonical::new(config.chain_id, &notes);
         Self {
             config,
@@ -138,13 +151,20 @@ impl Follower {
                 trusts_source: config.trusts_source,
             },
             noted_head: None,
-            sources: (0..config.sources).map(|_| Source::new(claim.clone())).collect(),
+            walked,
+            latest_date_ms: u64::MAX,
+            sources: (0..config.sources).map(|_| Source::new(claim.clone(), walked)).collect(),
         }
     }
 
     /// Tells it which roots the store has now, oldest first.
     pub fn on_held(&mut self, held: Vec<TrustedHeader>) {
         self.own.held = held;
+    }
+
+    /// Tells it the latest date that a header can have, by the node's clock, and be read now.
+    pub fn on_clock(&mut self, latest_date_ms: u64) {
+        self.latest_date_ms = latest_date_ms;
     }
 
     /// What is due at the source in this `place`. Each source has one round of calls on its way at a time.
@@ -159,10 +179,16 @@ impl Follower {
             return Due::Wait(wait.min(self.config.poll_interval()));
         }
         source.asked_at = now;
-        let (round, calls) = match &source.walk {
+        let is_poll_due = source.is_poll_due();
+        let (round, calls) = match &mut source.walk {
             _ if source.needs_check => (Round::Check, source.check_calls(&self.config)),
-            Some(walk) => (Round::Link, walk.calls(source.throttle.width, ours)),
-            None => (Round::Poll, vec![("eth_getBlockByNumber", json!(["latest", false]))]),
+            Some(walk) if !is_poll_due => (Round::Link, walk.calls(source.throttle.width, ours)),
+            walk => {
+                if let Some(walk) = walk {
+                    walk.deep_rounds = 0;
+                }
+                (Round::Poll, vec![("eth_getBlockByNumber", json!(["latest", false]))])
+            }
         };
         source.round = round;
         Due::Calls(calls)
@@ -206,7 +232,7 @@ impl Follower {
         let newest = claims.chain(&self.noted_head).max_by_key(|it| (it.timestamp_ms, it.number));
         // The source's JSON would make the notes many times as large.
         let newest = newest.map(|it| TrustedHeader::vouched(**it, it.hash()));
-        FollowerNotes { newest, ..self.own.canonical.notes() }
+        FollowerNotes { newest, walked: self.walked, ..self.own.canonical.notes() }
     }
 
     fn on_head(
@@ -218,13 +244,23 @@ impl Follower {
         let named = Head::named_in(answers, self.config.chain_id, self.head.as_ref())?;
         let header = named.header.clone();
         let source = &mut self.sources[place];
-        let is_past = |it: &TrustedHeader| it.hash() != header.hash() && !is_newer(&header, it);
+        let is_future = |it: &TrustedHeader| it.timestamp_ms > self.latest_date_ms;
+        // A head from the future would otherwise outrank every branch until its date.
+        let replaces = |it: &TrustedHeader| {
+            is_newer(&header, it)
+                || (is_future(it) && !is_future(&header) && header.number >= it.number)
+        };
+        let is_past = |it: &TrustedHeader| it.hash() != header.hash() && !replaces(it);
+        source.claim.take_if(|claim| is_future(claim) && !is_future(&header));
         if let Some(claim) = source.claim.as_ref().filter(|it| is_past(it)) {
             return Err(SourceError::Behind { now: header.number, before: claim.number });
         }
         let ours = self.head.as_ref().map(|head| &head.header);
         let has_given = self.own.given_from.is_some();
+        let walked = source.walk.as_ref().map(|walk| walk.head.header.hash());
         match ours {
+            _ if walked == Some(header.hash()) => source.go_on(now),
+            Some(ours) if is_past(ours) && walked.is_some() => source.go_on(now),
             Some(ours) if is_past(ours) => {
                 source.on_older_head(&header, ours, &self.own.canonical, &self.config, now);
             }
@@ -240,7 +276,7 @@ impl Follower {
     fn go_on_linking(&mut self, place: usize, now: Duration) -> Option<Vec<TrustedHeader>> {
         let source = &mut self.sources[place];
         let walk = source.walk.as_mut()?;
-        match walk.advance(&self.own, source.run, now) {
+        match walk.advance(&self.own, &source.runs, now) {
             Progress::Linked => {}
             Progress::Refused(why) => {
                 let refused = source.refuse_walk(why);
@@ -250,8 +286,11 @@ impl Follower {
                 return None;
             }
             Progress::Needs(block) => {
-                let may_leave_gap = self.own.may_leave_gap(walk);
-                if !source.gives_up_on(block, may_leave_gap, &self.config, now) {
+                let length = |run: Run| run.upper.number - run.lower.number;
+                if length(walk.run()) >= self.walked.map_or(0, length) + SAVED_WALK_STEP {
+                    self.walked = Some(walk.run());
+                }
+                if !source.gives_up_on(block, &self.own, &self.config, now) {
                     return None;
                 }
             }
@@ -271,12 +310,20 @@ impl Follower {
         if stored != Some(header.hash()) && !(walk.is_child && stored == Some(header.parent)) {
             self.noted_head = Some(header.clone());
         }
+        self.walked = None;
+        let left = self.own.canonical.head();
         let before = self.head.replace(walk.head.clone()).map_or(0, |it| it.header.number);
         self.sources[place].on_taken(&header, header.number.saturating_sub(before), &self.config);
         for source in &mut self.sources {
             source.forget_up_to(&header);
+            source.claim.take_if(|claim| claim.timestamp_ms > self.latest_date_ms);
         }
-        self.own.take(walk)
+        let branch = self.own.take(walk);
+        // The node's blocks may now lie inside a run, so that a walk which skipped the run would miss them.
+        if left.is_none_or(|left| !self.own.canonical.has(left)) {
+            self.sources.iter_mut().for_each(|source| source.runs.clear());
+        }
+        branch
     }
 }
 

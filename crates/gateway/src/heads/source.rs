@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::fetch::{BY_NUMBER, is_newer};
 use super::throttle::Throttle;
-use super::walk::{Run, Walk};
+use super::walk::{Own, Run, Walk};
 use super::{Answer, BlockRef, Call, Canonical, FollowerConfig, LATE_POLLS, MIN_POLL_INTERVAL};
 use crate::SourceError;
 
@@ -17,6 +17,13 @@ const CHAIN_ID: &str = "eth_chainId";
 
 /// Reads wait while a source names an older branch. So a balancer is asked again at once, so many times.
 const QUICK_POLLS: u32 = 3;
+
+/// A walk that has all the headers for the node may still take hours, and its head may be another chain's. So the source
+/// is polled after each so many rounds of it.
+const ROUNDS_BETWEEN_POLLS: u32 = 8;
+
+/// Each backend of a balancer may have a chain of its own, whose walk should go on where it stopped.
+const MAX_RUNS: usize = 16;
 
 /// What the calls on their way are for.
 #[derive(Clone, Copy)]
@@ -64,8 +71,10 @@ pub(super) struct Source {
     late_polls: u32,
     pub walk: Option<Walk>,
     pub walk_began_at: Duration,
-    /// How far its last walk got.
-    pub run: Option<Run>,
+    /// How far its last walks got, oldest first.
+    pub runs: Vec<Run>,
+    /// The block for want of which its last walk was given up.
+    lacked: Option<BlockRef>,
     /// A head newer than ours that it has named, and that could be neither linked nor refused. It may not go back on that.
     pub claim: Option<TrustedHeader>,
     /// Whether a head of its has ever come to nothing. Reads then wait for its heads only if no other source is well.
@@ -75,7 +84,7 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn new(claim: Option<TrustedHeader>) -> Self {
+    pub(super) fn new(claim: Option<TrustedHeader>, run: Option<Run>) -> Self {
         let stance = if claim.is_some() { Stance::Differs } else { Stance::Unheard };
         Self {
             round: Round::Poll,
@@ -95,7 +104,8 @@ impl Source {
             late_polls: 0,
             walk: None,
             walk_began_at: Duration::ZERO,
-            run: None,
+            runs: Vec::from_iter(run),
+            lacked: None,
             claim,
             is_suspect: false,
             paused_until: Duration::ZERO,
@@ -141,7 +151,28 @@ impl Source {
         }
     }
 
+    /// Whether its walk should make way for a poll.
+    pub(super) fn is_poll_due(&self) -> bool {
+        self.walk.as_ref().is_none_or(|walk| walk.deep_rounds >= ROUNDS_BETWEEN_POLLS)
+    }
+
+    /// Ends its walk, and keeps what that has passed for the next.
+    fn put_walk_aside(&mut self) -> Option<Walk> {
+        let walk = self.walk.take()?;
+        if walk.is_linked {
+            // A walk that skipped this one would pass the node's block.
+            return Some(walk);
+        }
+        self.runs.retain(|run| run.upper != walk.run().upper);
+        if self.runs.len() == MAX_RUNS {
+            self.runs.remove(0);
+        }
+        self.runs.push(walk.run());
+        Some(walk)
+    }
+
     pub(super) fn on_our_head(&mut self, head: &TrustedHeader) {
+        self.is_suspect |= self.put_walk_aside().is_some();
         self.agree(head);
         self.throttle.note_poll(0);
     }
@@ -220,13 +251,12 @@ impl Source {
             self.stance = Stance::Differs;
         }
         // The reason for a refused head stays while the next one is linked.
-        use SourceError::{LeavesFinalized, OtherChain, OtherGenesis, UnknownChain};
-        self.complaint.take_if(|it| {
-            !matches!(it, LeavesFinalized(..) | OtherChain { .. } | OtherGenesis | UnknownChain(_))
-        });
+        self.complaint.take_if(|it| !it.refuses_head());
         self.named = Some(walk.head.header.hash());
+        if self.put_walk_aside().is_none() {
+            self.walk_began_at = now;
+        }
         self.walk = Some(walk);
-        self.walk_began_at = now;
         self.needs_check = true;
         self.due_at = now;
     }
@@ -286,6 +316,7 @@ impl Source {
             }
             outcome?;
             if !walk.is_collecting {
+                walk.deep_rounds += 1;
                 self.throttle.note_deep_round();
             }
         }
@@ -294,7 +325,7 @@ impl Source {
     }
 
     /// After a pause, each round of a walk takes the place of a poll.
-    fn go_on(&mut self, now: Duration) {
+    pub(super) fn go_on(&mut self, now: Duration) {
         if !self.throttle.is_slowing() {
             self.due_at = now;
         }
@@ -305,7 +336,7 @@ impl Source {
     pub(super) fn gives_up_on(
         &mut self,
         block: BlockRef,
-        may_leave_gap: bool,
+        own: &Own,
         config: &FollowerConfig,
         now: Duration,
     ) -> bool {
@@ -313,23 +344,18 @@ impl Source {
         if now < walk.moved_at.max(self.paused_until) + config.patience() {
             return false;
         }
-        if may_leave_gap && self.run.is_some_and(|run| run.lower == block) {
+        if own.may_leave_gap(walk) && self.lacked == Some(block) {
             return true;
         }
-        self.complaint = Some(match failure {
-            SourceError::Lacks(number) if walk.may_prove_foreign() => {
-                SourceError::UnknownChain(*number)
-            }
-            failure => failure.clone(),
-        });
+        self.complaint = Some(own.cannot_link(walk, failure));
         self.is_suspect = true;
-        self.run = Some(walk.run());
+        self.lacked = Some(walk.run().lower);
         self.drop_walk();
         false
     }
 
     fn drop_walk(&mut self) {
-        if let Some(walk) = self.walk.take().filter(|it| !it.is_child) {
+        if let Some(walk) = self.put_walk_aside().filter(|it| !it.is_child) {
             self.claim = Some(walk.head.header);
             self.checked_stance = Stance::Differs;
         }
@@ -337,8 +363,7 @@ impl Source {
 
     /// Ends a walk whose head does not descend from the floor or is of another chain, and returns that head's hash.
     pub(super) fn refuse_walk(&mut self, why: SourceError) -> Option<B256> {
-        let walk = self.walk.take()?;
-        self.run = Some(walk.run());
+        let walk = self.put_walk_aside()?;
         self.claim = None;
         self.is_suspect = true;
         self.stance = Stance::Differs;

@@ -22,11 +22,17 @@ pub struct FollowerStatus {
 impl Follower {
     /// Where it stands now.
     pub fn status(&self, now: Duration) -> FollowerStatus {
-        let trouble = |it: &Source| match (&it.failure, &it.complaint) {
-            (Some(SourceError::Lacks(_)), Some(why @ SourceError::UnknownChain(_))) => {
+        use SourceError::{Lacks, LacksLinkToFinalized, Refused, UnknownChain};
+        let has_floor = self.own.canonical.floor().is_some();
+        let trouble = |it: &Source| match (&it.failure, &it.complaint, &it.walk) {
+            (Some(failure), _, Some(walk)) if has_floor && !walk.is_collecting => {
+                Some(self.own.cannot_link(walk, failure))
+            }
+            (Some(Lacks(_)), Some(why @ UnknownChain(_)), _)
+            | (Some(Lacks(_) | Refused(..)), Some(why @ LacksLinkToFinalized { .. }), _) => {
                 Some(why.clone())
             }
-            (failure, complaint) => failure.clone().or_else(|| complaint.clone()),
+            (failure, complaint, _) => failure.clone().or_else(|| complaint.clone()),
         };
         let walks = self.sources.iter().filter_map(|source| {
             let walk = source.walk.as_ref()?;

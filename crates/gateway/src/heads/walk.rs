@@ -1,12 +1,13 @@
 //! Linking a new head: a walk down its parent hashes.
 //!
 //! The walk collects the headers that the node can use, which are those within its window and after a block of its own.
-//! If there is a floor, the walk goes on until it meets the floor's height or a known descendant, however far that is.
+//! It goes on until it meets a block of the node's own or the floor, however far that is, because the head may be of another
+//! chain: another backend may have given the chain id, and two chains may have one id.
 //!
-//! Without a floor the head may be of another chain, since another backend may have given the chain id. So the walk then
-//! goes on until it meets a block of ours, a transaction that is signed for some chain, or block 0. Where block 0 can
-//! show nothing, because the file names none or the source lacks it, a call at the head's hash gives the chain id instead.
-//! Only an operator's word that each source is one machine spares all that.
+//! A transaction that is signed for another chain ends the walk sooner. A node without state has no block to meet, so it
+//! goes by such a transaction, or by block 0. Where block 0 can show nothing, because the file names none or the source
+//! lacks it, a call at the head's hash gives the chain id instead. Only an operator's word that each source is one machine
+//! spares all that.
 
 use std::time::Duration;
 
@@ -21,6 +22,12 @@ use super::fetch::{
 };
 use super::{Answer, BlockRef, Call, Canonical};
 use crate::SourceError;
+
+/// Ethereum finalizes within 95 blocks. A chain that has none of so many of the node's blocks is no reorganisation.
+const DEEPEST_REORG: u64 = 128;
+
+/// A walk that has passed all of the node's blocks goes on to compare block 0, if that is no further than this.
+const NEAR_GENESIS: u64 = 4_096;
 
 /// The blocks that the node has.
 pub(super) struct Own {
@@ -41,12 +48,51 @@ impl Own {
     }
 
     fn has(&self, block: BlockRef) -> bool {
-        self.canonical.has(block) || self.held.iter().any(|it| BlockRef::of(it) == block)
+        let names = |it| BlockRef::of(it) == block || BlockRef::parent_of(it) == Some(block);
+        self.canonical.has(block) || self.held.iter().any(names)
+    }
+
+    /// The lowest and the highest number of the blocks that a head must be linked to. A node that no peer has given state
+    /// may itself have taken a head of another chain.
+    fn span(&self) -> Option<(u64, u64)> {
+        let (oldest, newest) = self.held.first().zip(self.held.last())?;
+        let mut span = (oldest.number.saturating_sub(1), newest.number);
+        if let Some((lowest, head)) = self.canonical.lowest().zip(self.canonical.head()) {
+            span = (span.0.min(lowest.number), span.1.max(head.number));
+        }
+        (!self.trusts_source).then_some(span)
+    }
+
+    /// What becomes of a head without a floor whose walk has come down to `block` and met no block of the node's. There
+    /// is no verdict while the walk may yet show more.
+    fn verdict_at(&self, block: BlockRef) -> Option<Progress> {
+        let Some((lowest, highest)) = self.span() else { return Some(Progress::Linked) };
+        let has_genesis_near = self.genesis.is_some() && block.number <= NEAR_GENESIS;
+        if block.number > lowest || has_genesis_near {
+            return None;
+        }
+        if lowest == 0 || highest - lowest >= DEEPEST_REORG {
+            return Some(Progress::Refused(SourceError::SharesNoBlock { lowest, highest }));
+        }
+        Some(Progress::Linked)
     }
 
     /// Whether the head of `walk` may be taken without a link to our blocks.
     pub(super) fn may_leave_gap(&self, walk: &Walk) -> bool {
         self.canonical.floor().is_none() && !walk.may_prove_foreign()
+    }
+
+    /// What it means for the operator if `walk` keeps meeting this `failure`.
+    pub(super) fn cannot_link(&self, walk: &Walk, failure: &SourceError) -> SourceError {
+        match (failure, self.canonical.floor()) {
+            (SourceError::Lacks(_) | SourceError::Refused(..), Some(BlockRef { number, hash })) => {
+                SourceError::LacksLinkToFinalized { lacked: walk.lowest.number, number, hash }
+            }
+            (SourceError::Lacks(number), None) if walk.may_prove_foreign() => {
+                SourceError::UnknownChain(*number)
+            }
+            _ => failure.clone(),
+        }
     }
 
     /// Whether the parent of `child` may lead to a block that the node has, and can still use under this `head`.
@@ -87,9 +133,10 @@ impl Own {
 }
 
 /// Two blocks of which parent hashes have shown that the upper descends from the lower.
-#[derive(Clone, Copy)]
-pub(super) struct Run {
-    upper: BlockRef,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "they are names")]
+pub struct Run {
+    pub upper: BlockRef,
     pub lower: BlockRef,
 }
 
@@ -135,7 +182,10 @@ pub(super) struct Walk {
     /// Those of consecutive blocks, the head's first.
     hashes: Vec<B256>,
     fetched: Vec<TrustedHeader>,
-    is_above_floor: bool,
+    /// Whether it has met the floor, or without a floor a block of the node's.
+    pub is_linked: bool,
+    /// The rounds of calls that have got it further since it stopped collecting, or since the last poll.
+    pub deep_rounds: u32,
     origin: Origin,
     head_call: HeadCall,
     /// An ancestor that an earlier walk has reached.
@@ -156,7 +206,8 @@ impl Walk {
             is_collecting: true,
             hashes: vec![head.header.hash()],
             fetched: vec![head.header.clone()],
-            is_above_floor: false,
+            is_linked: false,
+            deep_rounds: 0,
             origin,
             head_call: HeadCall::NotMade,
             shortcut: None,
@@ -243,8 +294,34 @@ impl Walk {
         Ok(())
     }
 
-    /// Goes down as far as the headers at hand allow. An `earlier` walk of this source spares what that has passed.
-    pub(super) fn advance(&mut self, own: &Own, earlier: Option<Run>, now: Duration) -> Progress {
+    /// Notes what the lowest block shows. It fails if that is a reason to refuse the head.
+    fn look_for_link(&mut self, own: &Own, earlier: &[Run]) -> Result<(), SourceError> {
+        let ours = self.head.header.network;
+        if let Origin::Chain(theirs) = self.origin
+            && theirs != ours
+        {
+            return Err(SourceError::OtherChain { theirs, ours });
+        }
+        let floor = own.canonical.floor();
+        let passed = earlier.iter().filter(|run| run.upper == self.lowest).map(|run| run.lower);
+        let usable = passed.filter(|it| floor.is_none_or(|floor| it.number >= floor.number));
+        self.shortcut = usable.chain(self.shortcut).min();
+        let deepest = self.run().lower;
+        self.is_linked = match floor {
+            Some(floor) if deepest.number <= floor.number && deepest != floor => {
+                return Err(SourceError::LeavesFinalized(floor.number, floor.hash));
+            }
+            Some(floor) => deepest == floor || own.canonical.descends_from_floor(self.lowest),
+            None => own.has(self.lowest),
+        };
+        if self.is_linked || own.has(self.lowest) {
+            self.origin = Origin::Chain(ours);
+        }
+        Ok(())
+    }
+
+    /// Goes down as far as the headers at hand allow. The `earlier` walks of this source spare what they have passed.
+    pub(super) fn advance(&mut self, own: &Own, earlier: &[Run], now: Duration) -> Progress {
         // Another source may have moved our head meanwhile, so that there is now more to collect.
         let lacks_headers = !self.is_collecting
             && self.branch.last().is_some_and(|child| own.needs_parent(child, &self.head.header));
@@ -254,31 +331,11 @@ impl Walk {
             let is_child = own.canonical.head() == BlockRef::parent_of(&self.head.header);
             *self = Self { fetched, ..Self::new(self.head.clone(), is_child, own, now) };
         }
-        let ours = self.head.header.network;
         loop {
-            match self.origin {
-                Origin::Chain(theirs) if theirs != ours => {
-                    return Progress::Refused(SourceError::OtherChain { theirs, ours });
-                }
-                _ if own.canonical.floor().is_some() || own.has(self.lowest) => {
-                    self.origin = Origin::Chain(ours)
-                }
-                _ => {}
-            }
-            let floor = own.canonical.floor().filter(|_| !self.is_above_floor);
-            if let Some(floor) = floor {
-                if let Some(run) = earlier.filter(|it| it.upper == self.lowest) {
-                    self.shortcut = Some(run.lower).filter(|it| it.number >= floor.number);
-                }
-                let deepest = self.run().lower;
-                if deepest.number <= floor.number && deepest != floor {
-                    return Progress::Refused(SourceError::LeavesFinalized(
-                        floor.number,
-                        floor.hash,
-                    ));
-                }
-                self.is_above_floor =
-                    deepest == floor || own.canonical.descends_from_floor(self.lowest);
+            if !self.is_linked
+                && let Err(why) = self.look_for_link(own, earlier)
+            {
+                return Progress::Refused(why);
             }
             self.is_collecting &=
                 self.branch.last().is_none_or(|child| own.needs_parent(child, &self.head.header));
@@ -286,8 +343,13 @@ impl Walk {
                 if self.wanted_witness().is_some() {
                     return Progress::Needs(self.lowest);
                 }
-                if self.is_above_floor || own.may_leave_gap(self) {
+                if self.is_linked {
                     return Progress::Linked;
+                }
+                if own.may_leave_gap(self)
+                    && let Some(verdict) = own.verdict_at(self.lowest)
+                {
+                    return verdict;
                 }
                 // Without a genesis to compare, the rest of the walk could show no more than the call does.
                 if own.genesis.is_none()
@@ -312,15 +374,18 @@ impl Walk {
                 self.origin = Origin::Witness(self.lowest);
             }
             let Some(parent) = BlockRef::parent_of(header) else {
-                let is_other_genesis = own.genesis.is_some_and(|it| it != header.hash());
+                let is_genesis = own.genesis.map(|genesis| genesis == header.hash());
                 self.is_collecting = false;
                 if self.wanted_witness().is_some() || (own.genesis.is_none() && self.call_at_head())
                 {
                     return Progress::Needs(self.lowest);
                 }
-                return match is_other_genesis {
-                    true => Progress::Refused(SourceError::OtherGenesis),
-                    false => Progress::Linked,
+                return match is_genesis {
+                    Some(false) => Progress::Refused(SourceError::OtherGenesis),
+                    None if !self.is_linked => {
+                        own.verdict_at(self.lowest).unwrap_or(Progress::Linked)
+                    }
+                    _ => Progress::Linked,
                 };
             };
             let depth = self.head.header.number - parent.number;

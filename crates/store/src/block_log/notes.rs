@@ -30,6 +30,10 @@ pub struct SourceNotes {
     pub newest: Option<TrustedHeader>,
     /// A recent block that is known to descend from `finalized`.
     pub descendant: Option<Tagged>,
+    /// A head that is still being linked.
+    pub walked_from: Option<Tagged>,
+    /// The lowest known ancestor of that head.
+    pub walked_to: Option<Tagged>,
 }
 
 /// A block that the chain has left.
@@ -107,5 +111,5 @@ fn source_notes_of_format_12_are_read() {
     let released =
         Released { abandoned: abandoned.clone(), safe: None, finalized, unchecked: newest.clone() };
     let read: SourceNotes = alloy_rlp::decode_exact(alloy_rlp::encode(released)).unwrap();
-    assert_eq!(read, SourceNotes { abandoned, safe: None, finalized, newest, descendant: None });
+    assert_eq!(read, SourceNotes { abandoned, finalized, newest, ..SourceNotes::default() });
 }

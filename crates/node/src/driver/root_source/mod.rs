@@ -15,7 +15,7 @@ use crossbeam_channel::{Sender, bounded};
 use larkspur_chain::{Network, TrustedHeader};
 use larkspur_gateway::{Description, Due, Follower, FollowerConfig, FollowerStatus, Upstream};
 use larkspur_net::NetworkHandle as Net;
-use larkspur_sync::Event;
+use larkspur_sync::{Event, Now};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -134,7 +134,7 @@ impl Shell {
                 && let Some(held) = self.held()
             {
                 return Some(shared.follower.get_or_init(|| {
-                    let notes = notes::load(&reader, forgotten);
+                    let notes = notes::load(&reader, &held, forgotten);
                     Mutex::new(Follower::new(config, notes, held, shared.chain.resumes_from(0)))
                 }));
             }
@@ -168,6 +168,7 @@ impl Shell {
             if let Some(held) = held {
                 follower.on_held(held);
             }
+            follower.on_clock(Now::unix_ms() + self.shared.freshness.0.as_millis() as u64);
             let branch = follower.on_answers(place, answers, pause, self.shared.uptime());
             source.reserve(!pause.is_zero(), follower.is_linking(place));
             self.publish(&follower, branch);

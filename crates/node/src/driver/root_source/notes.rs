@@ -1,15 +1,23 @@
 //! The follower's notes, in the store.
 
 use alloy_primitives::B256;
-use larkspur_gateway::{BlockRef, FollowerNotes, Tag, Upstream};
+use larkspur_chain::TrustedHeader;
+use larkspur_gateway::{BlockRef, FollowerNotes, Run, Tag, Upstream};
 use larkspur_store::{Reader, SourceNotes, Tagged};
 use tracing::warn;
 
 use crate::TagError;
 use crate::driver::shared::Shared;
 
+/// Later formats have saved a descendant by the time that the head is so far above the floor.
+const STALE_FLOOR: u64 = 64;
+
 /// The saved notes, without their tags if the operator has named the floor's hash as `forgotten`.
-pub(super) fn load(reader: &Reader, forgotten: Option<B256>) -> FollowerNotes {
+pub(super) fn load(
+    reader: &Reader,
+    held: &[TrustedHeader],
+    forgotten: Option<B256>,
+) -> FollowerNotes {
     let saved = reader.source_notes();
     let block = |it: Option<Tagged>| it.map(|Tagged { number, hash }| BlockRef { number, hash });
     // Format 12 has the newest head in either place.
@@ -19,10 +27,18 @@ pub(super) fn load(reader: &Reader, forgotten: Option<B256>) -> FollowerNotes {
         warn!("block {} no longer counts as finalized (--forget-finalized)", floor.number);
         return FollowerNotes { newest, ..FollowerNotes::default() };
     }
+    // Format 12 saved no descendant. Its node has followed the source from the floor to its held roots.
+    let above_floor = |it: &&TrustedHeader| {
+        saved.finalized.is_some_and(|floor| floor.number + STALE_FLOOR < it.number)
+    };
+    let followed =
+        held.first().filter(above_floor).map(|it| BlockRef { number: it.number, hash: it.hash() });
+    let walked = block(saved.walked_from).zip(block(saved.walked_to));
     FollowerNotes {
+        walked: walked.map(|(upper, lower)| Run { upper, lower }),
         safe: block(saved.safe),
         finalized: block(saved.finalized),
-        descendant: block(saved.descendant),
+        descendant: block(saved.descendant).or(followed),
         newest,
     }
 }
@@ -42,6 +58,8 @@ pub(in crate::driver) fn save_notes(shared: &Shared) -> Result<(), TagError> {
             finalized: tagged(notes.finalized),
             newest: notes.newest,
             descendant: tagged(notes.descendant),
+            walked_from: tagged(notes.walked.map(|run| run.upper)),
+            walked_to: tagged(notes.walked.map(|run| run.lower)),
         };
     };
     Ok(reader.change_source_notes(change)?)

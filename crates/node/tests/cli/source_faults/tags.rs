@@ -1,9 +1,12 @@
 //! `safe` and `finalized`, which never go back.
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U64};
+use larkspur_store::{Options, Store, Tagged};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Sourced;
+use super::proved::Proved;
 use crate::RUN;
 
 const TAGS: [&str; 2] = ["safe", "finalized"];
@@ -100,4 +103,23 @@ fn a_chain_without_the_finalized_block_stops_reads_until_the_source_is_back_or_t
     it.node = it.place.start(&format!("{RUN} {flags}"));
     it.node.wait_for_block(7);
     assert_eq!(tags_after(&it, 0xf3, 0xa2), ["0x3", "0x3"]);
+}
+
+#[test]
+fn a_floor_that_was_saved_without_a_descendant_is_not_walked_to_again() {
+    let proved = Proved::start(1, "");
+    (0..110).for_each(|_| proved.mine(&[]));
+    let floor = Tagged { number: 1, hash: proved.chain.lock().blocks[1].hash };
+    proved.serve(|_, _, reply| {
+        if U64::deserialize(&reply["result"]["number"]).is_ok_and(|it| it < U64::from(70)) {
+            reply["result"] = Value::Null;
+        }
+    });
+    let Sourced { node, source, place, .. } = proved.it;
+    node.stop();
+    let store = Store::open(place.path("data/state"), Options::default()).unwrap();
+    store.reader().change_source_notes(|notes| notes.finalized = Some(floor)).unwrap();
+    store.close().unwrap();
+    proved.chain.lock().mine(&[]);
+    Sourced::run(&place, &source).wait_for_block(112);
 }
