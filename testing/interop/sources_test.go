@@ -202,3 +202,20 @@ func TestAChainWhoseHeadersLeaveTheForkOpenRunsCallsOnceItsFileListsTheForks(tt 
 		t.Error("the file lacks the next fork:", string(text))
 	}
 }
+
+func TestAForkThatNoListOrSourceDescribesStopsCalls(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState) // at Osaka, whose headers have the fields of Prague's
+	head := t.mine(chain, 1)
+	config := t.followerOf(chain, t.sourceWithout(chain, "eth_config"))
+	config.Network = t.fileFromSource(chain)
+	right, err := os.ReadFile(config.Network)
+	t.check(err)
+	t.check(os.WriteFile(config.Network, bytes.ReplaceAll(right, []byte("osaka"), []byte("prague")), 0o644))
+	node := t.startNode(config)
+	t.await(node, larkspur.SyncedAt(head.Root))
+	countLeadingZeros := fields{"data": "0x60011e5f5260205ff3"}
+	if answer := t.callOn(node.RPC, "eth_call", countLeadingZeros); answer.Code != -32004 {
+		t.Error("under the earlier fork:", answer)
+	}
+}

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256};
-use larkspur_evm::{Call, Code, Error, Fork, Header, Request, State};
+use larkspur_evm::{
+    Call, Code, Error, Fork, Header, Request, Rules, State, is_probes_result, probe,
+};
 use larkspur_trie::Account;
 use serde_json::{Value, from_value, json};
 
@@ -221,5 +223,22 @@ fn an_estimate_under_another_number_sees_only_the_parents_hash() {
             json!({ OUTER: { "code": format!("0x60{asked:02x}4060{hash:02x}14600a57fe5b") } });
         let params = json!([{ "to": OUTER }, state, { "number": U256::from(number) }]);
         assert!(call(Fork::Osaka, params).unwrap().estimate_gas().is_ok(), "{asked} at {number}");
+    }
+}
+
+#[test]
+fn the_probe_has_another_result_under_each_fork() {
+    use Fork::{Amsterdam, Cancun, Osaka, Paris, Prague, Shanghai};
+    let forks = [Paris, Shanghai, Cancun, Prague, Osaka, Amsterdam];
+    for (listed, is_assumed) in forks.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let probe = probe(Rules { is_assumed, ..listed.into() });
+        let result = |fork| call(fork, json!([probe])).unwrap().output().unwrap();
+        assert!(is_probes_result(&result(listed)));
+        // A fork that only adds precompiles shows nothing where the node refuses calls to those anyway.
+        let is_other =
+            |fork: &Fork| *fork != listed && !(is_assumed && (listed, *fork) == (Cancun, Prague));
+        for other in forks.into_iter().filter(is_other) {
+            assert_ne!(result(listed), result(other), "{listed:?} and {other:?}");
+        }
     }
 }

@@ -38,6 +38,11 @@ pub enum NoRules {
          was called off, stop the node and delete {FORKS_FILE} in its data folder"
     )]
     Contradicted(u64),
+    #[error(
+        "the root source's EVM has other rules at block {0} than this node has for its fork: upgrade the node, or \
+         correct the forks in the network file. --evm-fork runs calls under one of Ethereum's forks all the same"
+    )]
+    OtherEvm(u64),
     #[error("the block override's time is in another fork")]
     TimeInOtherFork,
 }
@@ -48,6 +53,9 @@ pub struct ForkList {
     listed: Vec<EthFork>,
     /// Each fork that a source has described, in order of time. Backends may describe one time in several ways.
     described: Vec<ForkConfig>,
+    /// The time of the earliest block at which a source has run the [probe](larkspur_evm::probe) with another result.
+    #[serde(default)]
+    other_evm_from: Option<u64>,
     /// Whether a source has answered, if only to say that it lacks the method.
     #[serde(skip)]
     has_answer: bool,
@@ -80,7 +88,8 @@ impl ForkList {
     /// What to keep on the disk for a chain with this id. A pinned backup has no network file, so the listed forks count too.
     pub fn to_record(&self, chain_id: u64) -> Option<Vec<u8>> {
         let record = serde_json::to_vec(&(chain_id, self)).expect("every field has a JSON form");
-        if self.listed.is_empty() && self.described.is_empty() { None } else { Some(record) }
+        let is_empty = self.listed.is_empty() && self.described.is_empty();
+        if is_empty && self.other_evm_from.is_none() { None } else { Some(record) }
     }
 
     /// The list that has left `record`, unless that is of another chain.
@@ -99,7 +108,20 @@ impl ForkList {
         self.described.retain(|it| {
             from(&self.listed, it.activation_time) == from(&listed, it.activation_time)
         });
+        self.other_evm_from.take_if(|_| self.listed != listed);
         Self { listed, ..self }
+    }
+
+    /// Notes whether a source's result of the probe `agrees` with this node's at a block of this `time`.
+    pub fn note_comparison(&mut self, time: u64, agrees: bool) {
+        if self.has_other_evm_at(time) == agrees {
+            self.other_evm_from = (!agrees).then_some(time);
+        }
+    }
+
+    /// Whether the chain's EVM was seen to differ at this `time` or earlier, and has not been seen to agree since.
+    pub fn has_other_evm_at(&self, time: u64) -> bool {
+        self.other_evm_from.is_some_and(|from| from <= time)
     }
 
     /// The described forks that hold from `time` or earlier.
@@ -154,21 +176,22 @@ impl ForkList {
         };
         // Without excess blob gas, its price is the least under any settings.
         let is_price_open = header.excess_blob_gas.is_some_and(|excess| excess > 0);
+        let entry_at = |time| self.listed.iter().rfind(|it| it.time <= time).map(|it| it.time);
+        let entry = entry_at(header.timestamp);
         let agrees = |config: &ForkConfig| match chosen {
             Some(_) => !is_price_open || rules.with_blobs_of(config) == rules,
             // A fork may change the EVM and nothing that `eth_config` shows, so its time must be known too.
             None => {
                 Rules::from_config(chain_id, config, header) == Some(rules)
-                    && self
-                        .listed
-                        .iter()
-                        .rfind(|it| it.time <= header.timestamp)
-                        .is_none_or(|it| it.time == config.activation_time)
+                    && entry.is_none_or(|time| time == config.activation_time)
             }
         };
         let is_contradicted = match listed {
             // A backend that still describes an earlier fork of the list is only late.
-            Some(_) => begun.any(|it| listed_at(it.activation_time) == listed && !agrees(it)),
+            Some(_) => begun.any(|it| {
+                let time = it.activation_time;
+                entry_at(time) == entry && listed_at(time) == listed && !agrees(it)
+            }),
             None if is_price_open && !self.has_answer => {
                 return Err(NoRules::Unlisted(header.number));
             }

@@ -101,3 +101,30 @@ fn a_late_backends_description_of_a_fork_does_not_replace_another_of_the_same_ti
         assert!(forks.rules(7, (&header, header.hash_slow()), 20, None).is_err(), "{listed}");
     }
 }
+
+#[test]
+fn a_listed_fork_that_keeps_the_rules_of_the_one_before_does_not_contradict_that_ones_description()
+{
+    let listed = [SHANGHAI, &SHANGHAI.replace("10", "50")].join("\n");
+    let mut forks = ForkList::new(network(7, &listed).forks);
+    for time in [10, 50] {
+        forks.describe(&config(time), 7);
+    }
+    let header = shanghai_at(60);
+    let rules = forks.rules(7, (&header, header.hash_slow()), 60, None);
+    assert_eq!(rules.map(|it| it.fork), Ok(Fork::Shanghai));
+}
+
+#[test]
+fn an_evm_that_was_seen_to_differ_is_remembered_until_it_agrees_or_the_list_is_changed() {
+    let mut forks = ForkList::default();
+    for (time, agrees) in [(50, false), (40, true), (60, false)] {
+        forks.note_comparison(time, agrees);
+    }
+    let mut saved =
+        ForkList::from_record(&forks.to_record(7).unwrap(), 7).unwrap().under(Vec::new());
+    assert_eq!([49, 50].map(|time| saved.has_other_evm_at(time)), [false, true]);
+    assert!(!saved.clone().under(network(7, SHANGHAI).forks).has_other_evm_at(50));
+    saved.note_comparison(70, true);
+    assert!(!saved.has_other_evm_at(70));
+}

@@ -143,15 +143,27 @@ impl Forks {
 
     /// Takes in a source's answer to `eth_config`, and saves what is new. See [`ForkList::describe`].
     pub(crate) fn describe(&self, config: &Value, chain_id: u64) -> bool {
+        self.change(|list| list.describe(config, chain_id))
+    }
+
+    /// See [`ForkList::note_comparison`]. It saves what is new.
+    pub(crate) fn note_comparison(&self, time: u64, agrees: bool) {
+        // Calls need not wait for the file while nothing changes.
+        if self.list.lock().has_other_evm_at(time) == agrees {
+            self.change(|list| list.note_comparison(time, agrees));
+        }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut ForkList) -> T) -> T {
         let mut file = self.file.lock();
         if let Some(file) = file.as_mut() {
             file.set_unsaved(true);
         }
-        let is_ours = self.list.lock().describe(config, chain_id);
+        let outcome = change(&mut self.list.lock());
         if let Some(file) = file.as_mut() {
             file.save(&self.list);
         }
-        is_ours
+        outcome
     }
 
     /// Makes the forks durable, if they have changed. After a failure the next call tries again.

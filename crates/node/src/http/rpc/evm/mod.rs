@@ -1,5 +1,6 @@
 //! The methods that run the EVM. Each reads one view of the state, however often it runs the call.
 
+mod comparison;
 mod pool;
 mod rules;
 mod state;
@@ -13,13 +14,14 @@ use larkspur_evm::{Call, Failure, Header, Request, Rules};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
+use self::comparison::Comparisons;
 pub(crate) use self::pool::is_evm_thread;
 pub(super) use self::pool::{SMALL_CALL_THREADS, threads};
 use self::state::HeldState;
 use super::blocks::ethereum_header;
 use super::error::Error;
 use super::hot::Hot;
-use super::params::Params;
+use super::params::{BlockId, Params};
 use crate::Forks;
 use crate::allocator::without_spare_memory;
 
@@ -42,13 +44,19 @@ type BlockKey = (B256, usize);
 pub(super) struct Evm {
     hot: Arc<Hot>,
     forks: Forks,
+    comparisons: Comparisons,
     /// Reading a block's JSON and finding its rules takes longer than most calls do, and nearly all are at one block.
     last_block: Mutex<Option<(BlockKey, Block)>>,
 }
 
 impl Evm {
     pub(super) fn new(hot: Arc<Hot>) -> Self {
-        Self { forks: hot.source.forks(), hot, last_block: Mutex::default() }
+        Self {
+            forks: hot.source.forks(),
+            comparisons: Comparisons::new(),
+            hot,
+            last_block: Mutex::default(),
+        }
     }
 
     pub(super) fn call(&self, params: &mut Params) -> Result<Value, Error> {
@@ -83,6 +91,21 @@ impl Evm {
         let source = &*self.hot.source;
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
+        if state.header.is_from_root_source() && source.evm_fork().is_none() {
+            let run = |probe| {
+                let deadline = Instant::now() + TIMEOUT;
+                let state = self.hot.open(BlockId::Hash(state.header.hash()))?;
+                let state = HeldState::new(source, state, deadline, params.client, false);
+                Ok(Call::new(probe, state, header, source.network(), *rules, deadline)?.output()?)
+            };
+            self.comparisons.ensure_source_agrees(
+                source,
+                &self.forks,
+                &state.header,
+                *rules,
+                run,
+            )?;
+        }
         let start = Instant::now();
         let deadline =
             start + TIMEOUT.saturating_sub(params.spent_as_small_call.unwrap_or_default());

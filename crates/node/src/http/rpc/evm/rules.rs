@@ -47,6 +47,8 @@ pub(super) fn at(
     rules().map_err(|why| match why {
         NoRules::Unknown => Error::UnknownFork(header.number),
         NoRules::TimeInOtherFork => Error::Params(why.to_string()),
-        NoRules::Unlisted(_) | NoRules::Contradicted(_) => Error::NoRules(why),
+        NoRules::Unlisted(_) | NoRules::Contradicted(_) | NoRules::OtherEvm(_) => {
+            Error::NoRules(why)
+        }
     })
 }
