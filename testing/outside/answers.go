@@ -259,6 +259,11 @@ func (h *history) head(i int) {
 	if h.streams[e.Value] = p; !isLater || !h.hold("in order", e, p.number > last.on(p.chain)) {
 		return
 	}
+	if *older == "" {
+		h.hold("no gaps", e, p.number == last.on(p.chain)+1)
+		return
+	}
+	// Earlier releases leave out the blocks that a heal has skipped.
 	for skipped := last.on(p.chain) + 1; skipped < p.number; skipped++ {
 		if h.isReadAfter(i, place{p.chain, skipped}) {
 			h.hold("no gaps", e, false)

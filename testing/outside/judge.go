@@ -116,7 +116,8 @@ func (h *history) judge(i int) {
 	case "counted":
 		h.hold(e.Claim, e, e.Value <= e.Limit)
 	case "filter lost":
-		h.hold("in order", e, h.during(e, "down"))
+		// A root source's headers are in no log, so after a long gap the node has to tell the client.
+		h.hold("in order", e, h.during(e, "down", "sourced"))
 	case "refetched":
 		h.hold("refetch", e, e.Value <= e.Limit)
 	case "repaired":

@@ -49,21 +49,6 @@ pub enum TagError {
     Store(#[from] larkspur_store::Error),
 }
 
-/// A block before a head.
-#[derive(Clone, Debug)]
-pub struct Passed {
-    /// Its header.
-    pub header: TrustedHeader,
-    /// Whether a heal went past it. If not, it was applied, whether or not its root is held.
-    pub is_skipped: bool,
-}
-
-impl Passed {
-    pub(crate) fn applied(headers: Vec<TrustedHeader>) -> Vec<Self> {
-        headers.into_iter().map(|header| Self { header, is_skipped: false }).collect()
-    }
-}
-
 /// A node as seen from outside. Tests put one here whose status they choose.
 pub trait Backend: Send + Sync {
     /// Its status. It waits for nothing but the save of a new proof of equivocation, and not for long.
@@ -84,17 +69,22 @@ pub trait Backend: Send + Sync {
         None
     }
 
-    /// Has it note in `log` each head that becomes readable, however briefly. Without that, only those are
-    /// noted that someone finds held.
+    /// Has it note in `log` each header that it hears of. Without that, only those are noted that someone finds held.
     fn note_heads_in(&self, _log: Arc<HeadLog>) {}
 
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
     /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
 
-    /// Those, and the other recent blocks that lead to `head`, oldest first.
-    fn passed(&self, head: &TrustedHeader) -> Vec<Passed> {
-        Passed::applied(self.ancestors(head))
+    /// See [`ChainReader::headers_down_from`](larkspur_sync::ChainReader::headers_down_from).
+    fn headers_down_from(&self, block: larkspur_chain::BlockRef) -> Vec<TrustedHeader> {
+        let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        held.into_iter().filter(|header| header.block_ref() == block).collect()
+    }
+
+    /// The lowest number of its window.
+    fn window_start(&self) -> u64 {
+        self.reader().and_then(|reader| Some(reader.held().first()?.number)).unwrap_or(0)
     }
 
     /// The header with this hash, if its root is held and nothing shows that the chain has left it. After a

@@ -1,16 +1,14 @@
-//! The blocks that the node has reached or applied, in that order, for filters and subscriptions.
+//! The recent headers that the node has heard of, on any branch, and the way along them for filters and subscriptions.
 //!
-//! A client has a [`Place`] in this one list. It gets the heads after that, or is told that some have left
-//! the list. So what it gets does not depend on which roots the store still holds when it asks.
+//! A client has a [`Cursor`], which is the last block that it was given. Parent hashes lead from the node's head back
+//! to that block's branch, and the client gets the blocks on the way. So a stream has no gap and no repeat, however the
+//! node came to its head. If a header on the way is missing, the client is told.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{BlockRef, TrustedHeader};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
-
-use crate::Passed;
 
 /// The headers that are kept for subscribers: seven minutes of the fastest chain.
 const MAX_HEADS: usize = 1_024;
@@ -21,125 +19,100 @@ const MAX_HASHES: usize = 250_000;
 /// The fields that a block has and its header, as `newHeads` sends it, has not.
 pub(crate) const BODY_FIELDS: [&str; 4] = ["size", "transactions", "uncles", "withdrawals"];
 
-/// The list. It outlasts the store's openings, and a node that is replaced under a new network file.
+/// Gives the header of a block and those of some of its ancestors, newest first.
+pub(crate) type ReadHeaders<'a> = &'a dyn Fn(BlockRef) -> Vec<TrustedHeader>;
+
+/// The headers. They outlast the store's openings, and a node that is replaced under a new network file.
 #[derive(Default)]
 pub struct HeadLog(Mutex<Log>);
 
 #[derive(Default)]
 struct Log {
-    /// Ascending by place and by number. A head that the chain has left is taken out.
-    heads: VecDeque<(Place, TrustedHeader)>,
-    /// The newest that could be read. It is not the last of those if the node has gone back to it.
+    headers: HashMap<BlockRef, TrustedHeader>,
+    /// The keys of `headers`, in the order in which they came.
+    order: VecDeque<BlockRef>,
+    /// Consecutive blocks whose headers there was no more room for, from number `oldest_filter` on.
+    older: VecDeque<BlockRef>,
+    oldest_filter: Option<u64>,
+    /// The last head that could be read, or else the newest root that was held at the start.
     latest: Option<TrustedHeader>,
-    /// The place of the last head that was added, and of the last that there was no more room for.
-    end: Place,
-    dropped: Place,
-    /// The heads that there was no more room for, from after `oldest_filter`, and the place of the last to leave these too.
-    older: VecDeque<Trace>,
-    forgotten: Place,
-    oldest_filter: Option<Place>,
-    /// The latest blocks between the heads that heals have skipped. After a reorganisation the node may go back to one.
-    skipped: VecDeque<Trace>,
+    /// The block after which all is news: the newest root at the start, or else the parent of the first head.
+    origin: Option<BlockRef>,
     has_started: bool,
     first_known: Option<TrustedHeader>,
 }
 
-/// A block whose header is not kept.
-struct Trace {
-    place: Place,
-    number: u64,
-    hash: B256,
+/// How far a client has come.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Cursor {
+    /// There is none for a client that came before the node had any head.
+    last: Option<BlockRef>,
+    /// Whether the client could read that block. If not, its stream may as well begin at a later one.
+    has_begun: bool,
 }
 
-impl Trace {
-    fn of(place: Place, header: &TrustedHeader) -> Self {
-        Self { place, number: header.number, hash: header.hash() }
+impl Cursor {
+    pub(crate) fn at(head: &TrustedHeader) -> Self {
+        Self { last: Some(head.block_ref()), has_begun: true }
+    }
+
+    pub(crate) fn number(self) -> u64 {
+        self.last.map_or(0, |last| last.number)
+    }
+
+    pub(crate) fn has_begun(self) -> bool {
+        self.has_begun
     }
 }
 
-/// How many blocks had been added or skipped by some moment. The roots that were held at the start are no news, and have zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place(u64);
-
-/// What a client has not had yet.
-#[derive(Debug, Default, PartialEq)]
-pub(crate) struct NewHeads {
-    /// Whether there were others before these, which have left the list.
-    pub has_gap: bool,
-    pub heads: Vec<TrustedHeader>,
-}
-
 impl HeadLog {
-    /// Starts the list after the roots that the store `held` when it was first opened, oldest first. Call
+    /// Starts the log after the roots that the store `held` when it was first opened, oldest first. Call
     /// it before anything is written to that. A later call does nothing.
     pub(crate) fn start(&self, held: impl FnOnce() -> Vec<TrustedHeader>) {
         let mut log = self.0.lock();
         if !std::mem::replace(&mut log.has_started, true) {
             let held = held();
             log.first_known = held.last().cloned();
-            for header in &held {
-                log.make_way_for(header);
-                log.heads.push_back((Place::default(), without_body(header)));
-            }
+            log.latest = held.last().map(without_body);
+            log.origin = held.last().map(TrustedHeader::block_ref);
+            held.iter().for_each(|header| log.add(header));
         }
     }
 
-    /// Notes the newest header that the node has heard of.
-    pub(crate) fn hear(&self, header: &TrustedHeader) {
-        self.0.lock().first_known.get_or_insert_with(|| header.clone());
-    }
-
-    /// Adds the head that is `readable`, after the blocks that were `passed` on the way and are new. Both are asked under
-    /// the lock, so that a thread which was delayed cannot bring back an earlier head.
-    pub(crate) fn note(
+    /// Keeps the `newest` header that the node has heard of, and those of its `ancestors` that are new. They come newest first.
+    pub(crate) fn hear(
         &self,
-        readable: impl FnOnce() -> Option<TrustedHeader>,
-        passed: impl FnOnce(&TrustedHeader) -> Vec<Passed>,
+        newest: &TrustedHeader,
+        ancestors: impl FnOnce() -> Vec<TrustedHeader>,
     ) {
         let mut log = self.0.lock();
-        let Some(head) = readable() else { return };
+        if log.has(newest.block_ref()) {
+            return;
+        }
+        log.first_known.get_or_insert_with(|| newest.clone());
+        if newest.parent_ref().is_some_and(|parent| !log.has(parent)) {
+            let mut new = ancestors();
+            new.truncate(new.iter().take_while(|it| !log.has(it.block_ref())).count());
+            new.iter().rev().for_each(|header| log.add(header));
+        }
+        log.add(newest);
+    }
+
+    /// Notes a `head` that can be read.
+    pub(crate) fn reach(&self, head: &TrustedHeader) {
+        let mut log = self.0.lock();
+        if log.latest.is_none() {
+            log.origin = head.parent_ref();
+        }
         log.has_started = true;
-        log.latest = Some(head.clone());
-        if log.index_of(&head).is_some() {
-            return;
-        }
-        if let Some(index) = log.skipped.iter().position(|it| it.hash == head.hash()) {
-            // It is news only to those who have had none of its descendants.
-            let place = log.skipped[index].place;
-            log.skipped.remove(index);
-            let index = log.heads.partition_point(|(at, _)| *at < place);
-            log.heads.insert(index, (place, without_body(&head)));
-            return;
-        }
-        if log.heads.back().is_none_or(|(_, last)| last.hash() != head.parent) {
-            let mut new = Vec::new();
-            for block in passed(&head).into_iter().rev() {
-                if let Some(index) = log.index_of(&block.header) {
-                    log.truncate(index + 1);
-                    break;
-                }
-                new.push(block);
-            }
-            for Passed { header, is_skipped } in new.into_iter().rev() {
-                if is_skipped { log.skip(&header) } else { log.add(header) }
-            }
-        }
         log.add(head);
+        log.latest = log.headers.get(&head.block_ref()).cloned();
     }
 
-    /// Whether the head with this hash is the last that was noted.
-    pub(crate) fn is_latest(&self, hash: B256) -> bool {
-        self.0.lock().latest.as_ref().is_some_and(|latest| latest.hash() == hash)
-    }
-
-    /// The place of a client that comes now, and the head before that place. While no `head` can be read,
-    /// it is the end of the list.
-    pub(crate) fn place(&self, head: Option<&TrustedHeader>) -> (Place, Option<TrustedHeader>) {
-        let log = self.0.lock();
-        match head.and_then(|head| log.index_of(head)) {
-            Some(index) => (log.heads[index].0, head.cloned()),
-            None => (log.end, log.heads.back().map(|(_, last)| last.clone())),
-        }
+    /// The cursor of a client that comes while no head can be read, and the head that it is at.
+    pub(crate) fn end(&self) -> (Cursor, Option<TrustedHeader>) {
+        let latest = self.0.lock().latest.clone();
+        (Cursor { last: latest.as_ref().map(TrustedHeader::block_ref), has_begun: false }, latest)
     }
 
     /// The newest root that was held at the start, or else the first header that was heard of.
@@ -147,27 +120,99 @@ impl HeadLog {
         self.0.lock().first_known.clone()
     }
 
-    /// The heads after `place`, up to the latest. It moves past them.
-    pub(crate) fn advance(&self, place: &mut Place) -> NewHeads {
-        self.0.lock().advance(place)
+    /// The headers after `cursor` up to `head`, oldest first, and the cursor moves past them. What the log lacks is `read`.
+    /// There is no answer if a header is missing, or if there are too many.
+    pub(crate) fn heads_after(
+        &self,
+        cursor: &mut Cursor,
+        head: &TrustedHeader,
+        read: ReadHeaders,
+    ) -> Option<Vec<TrustedHeader>> {
+        let mut headers = Headers { log: self, read, at_hand: Vec::new() };
+        let blocks = self.route(*cursor, head, MAX_HEADS, &mut headers)?;
+        let mut heads: Vec<_> = blocks.iter().map(|it| headers.get(*it)).collect::<Option<_>>()?;
+        heads.reverse();
+        if !heads.is_empty() {
+            *cursor = Cursor::at(head);
+        }
+        Some(heads)
     }
 
-    /// The same for a filter, which needs only their hashes. There are none if some have been forgotten.
-    pub(crate) fn advance_filter(&self, place: &mut Place) -> Option<Vec<B256>> {
-        let log = self.0.lock();
-        if *place < log.forgotten {
+    /// The same for a filter, which needs no headers.
+    pub(crate) fn blocks_after(
+        &self,
+        cursor: &mut Cursor,
+        head: &TrustedHeader,
+        read: ReadHeaders,
+    ) -> Option<Vec<BlockRef>> {
+        let mut headers = Headers { log: self, read, at_hand: Vec::new() };
+        let mut blocks = self.route(*cursor, head, MAX_HEADS + MAX_HASHES, &mut headers)?;
+        blocks.reverse();
+        if !blocks.is_empty() {
+            *cursor = Cursor::at(head);
+        }
+        Some(blocks)
+    }
+
+    /// Has the hashes kept from the `oldest` number on that any filter is at.
+    pub(crate) fn keep_for_filters(&self, oldest: Option<u64>) {
+        self.0.lock().oldest_filter = oldest;
+    }
+
+    /// The blocks of the chain of `head` that are not of the chain of `cursor`, newest first, unless they are over `most`.
+    fn route(
+        &self,
+        cursor: Cursor,
+        head: &TrustedHeader,
+        most: usize,
+        headers: &mut Headers,
+    ) -> Option<Vec<BlockRef>> {
+        let mut new = head.block_ref();
+        let Some(mut old) = cursor.last.or_else(|| self.0.lock().origin) else {
+            return Some(vec![new]);
+        };
+        if new.number.abs_diff(old.number) > most as u64 {
             return None;
         }
-        let first = log.older.partition_point(|it| it.place <= *place);
-        let mut hashes = Vec::from_iter(log.older.range(first..).map(|it| it.hash));
-        *place = log.dropped.max(*place);
-        hashes.extend(log.advance(place).heads.iter().map(TrustedHeader::hash));
-        Some(hashes)
+        let mut gained = Vec::new();
+        while new != old {
+            if old.number > new.number {
+                old = headers.parent_of(old)?;
+            } else if gained.len() < most {
+                gained.push(new);
+                new = headers.parent_of(new)?;
+            } else {
+                return None;
+            }
+        }
+        Some(gained)
+    }
+}
+
+/// The log, and behind it the node's other headers. No lock is held while those are read.
+struct Headers<'a> {
+    log: &'a HeadLog,
+    read: ReadHeaders<'a>,
+    at_hand: Vec<TrustedHeader>,
+}
+
+impl Headers<'_> {
+    fn get(&mut self, block: BlockRef) -> Option<TrustedHeader> {
+        let logged = self.log.0.lock().headers.get(&block).cloned();
+        logged.or_else(|| self.read_before(block)).or_else(|| {
+            self.at_hand = (self.read)(block);
+            self.read_before(block)
+        })
     }
 
-    /// Has the hashes kept that come after the `oldest` place of any filter.
-    pub(crate) fn keep_for_filters(&self, oldest: Option<Place>) {
-        self.0.lock().oldest_filter = oldest;
+    fn read_before(&self, block: BlockRef) -> Option<TrustedHeader> {
+        let depth = self.at_hand.first()?.number.checked_sub(block.number)?;
+        self.at_hand.get(depth as usize).filter(|it| it.hash() == block.hash).cloned()
+    }
+
+    fn parent_of(&mut self, block: BlockRef) -> Option<BlockRef> {
+        let older = self.log.0.lock().older_parent_of(block);
+        older.or_else(|| self.get(block)?.parent_ref())
     }
 }
 
@@ -182,71 +227,46 @@ fn without_body(header: &TrustedHeader) -> TrustedHeader {
 }
 
 impl Log {
-    fn index_of(&self, header: &TrustedHeader) -> Option<usize> {
-        let index = self.heads.binary_search_by_key(&header.number, |(_, it)| it.number).ok()?;
-        (self.heads[index].1.hash() == header.hash()).then_some(index)
+    fn has(&self, block: BlockRef) -> bool {
+        self.headers.contains_key(&block)
     }
 
-    fn advance(&self, place: &mut Place) -> NewHeads {
-        let latest = self.latest.as_ref().map(|latest| latest.number);
-        let mut new = NewHeads { has_gap: *place < self.dropped, heads: Vec::new() };
-        let first = self.heads.partition_point(|(at, _)| at <= place);
-        for (at, head) in self.heads.range(first..) {
-            if Some(head.number) <= latest {
-                *place = *at;
-                new.heads.push(head.clone());
-            }
+    fn older_parent_of(&self, block: BlockRef) -> Option<BlockRef> {
+        let index = self.older.binary_search(&block).ok()?;
+        Some(self.older[index.checked_sub(1)?])
+    }
+
+    fn add(&mut self, header: &TrustedHeader) {
+        let block = header.block_ref();
+        if self.has(block) {
+            return;
         }
-        new
-    }
-
-    /// Keeps only the first `count` heads, and what was skipped before those.
-    fn truncate(&mut self, count: usize) {
-        if count < self.heads.len() {
-            self.heads.truncate(count);
-            let last = self.heads.back().map(|(place, _)| *place);
-            self.skipped.retain(|it| Some(it.place) < last);
-        }
-    }
-
-    /// Takes out what cannot come before `header`.
-    fn make_way_for(&mut self, header: &TrustedHeader) {
-        let may_lead = |it: &TrustedHeader| it.number < header.number && !it.contradicts(header);
-        self.truncate(self.heads.iter().rposition(|(_, it)| may_lead(it)).map_or(0, |at| at + 1));
-        self.older.truncate(self.older.partition_point(|it| it.number < header.number));
-    }
-
-    fn skip(&mut self, header: &TrustedHeader) {
-        self.make_way_for(header);
-        self.end = Place(self.end.0 + 1);
-        self.skipped.push_back(Trace::of(self.end, header));
-        if self.skipped.len() > MAX_HEADS {
-            self.skipped.pop_front();
-        }
-    }
-
-    fn add(&mut self, head: TrustedHeader) {
-        self.make_way_for(&head);
-        while self.heads.len() >= MAX_HEADS
-            && let Some((place, oldest)) = self.heads.pop_front()
+        self.headers.insert(block, without_body(header));
+        self.order.push_back(block);
+        if self.order.len() > MAX_HEADS
+            && let Some(oldest) = self.order.pop_front().and_then(|it| self.headers.remove(&it))
         {
-            self.dropped = place;
-            self.older.push_back(Trace::of(place, &oldest));
-            self.skipped.retain(|it| it.place > place);
+            self.keep_hash_of(&oldest);
         }
-        while let Some(&Trace { place, .. }) = self.older.front()
-            && (self.older.len() > MAX_HASHES || self.oldest_filter.is_none_or(|it| it >= place))
+    }
+
+    fn keep_hash_of(&mut self, header: &TrustedHeader) {
+        let Some(parent) = header.parent_ref() else { return };
+        let shared = self.older.binary_search(&parent).unwrap_or(0);
+        self.older.truncate(shared);
+        self.older.extend([parent, header.block_ref()]);
+        while let Some(first) = self.older.front()
+            && (self.older.len() > MAX_HASHES + 1
+                || self.oldest_filter.is_none_or(|oldest| first.number < oldest))
         {
-            self.forgotten = place;
             self.older.pop_front();
         }
-        self.end = Place(self.end.0 + 1);
-        self.heads.push_back((self.end, without_body(&head)));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use alloy_primitives::B256;
     use larkspur_chain::Header;
 
     use super::*;
@@ -258,89 +278,89 @@ mod tests {
         headers.map(|header| TrustedHeader::vouched(header, header.hash())).collect()
     }
 
-    /// Notes the last of `held` as the head.
-    fn reach(log: &HeadLog, held: &[TrustedHeader]) {
-        log.note(|| held.last().cloned(), |_| Passed::applied(held[..held.len() - 1].to_vec()));
+    fn reach(log: &HeadLog, heads: &[TrustedHeader]) {
+        heads.iter().for_each(|head| log.reach(head));
+    }
+
+    fn news(log: &HeadLog, cursor: &mut Cursor, head: &TrustedHeader) -> Vec<TrustedHeader> {
+        log.heads_after(cursor, head, &|_| Vec::new()).unwrap()
     }
 
     #[test]
     fn a_client_that_came_before_the_store_was_open_gets_none_of_the_roots_that_it_held() {
         let (log, chain) = (HeadLog::default(), after(Header::default(), 0, 5));
-        let (mut place, _) = log.place(None);
+        let (mut cursor, _) = log.end();
         log.start(|| chain[..3].to_vec());
-        reach(&log, &chain[..3]);
-        assert_eq!(log.advance(&mut place), NewHeads::default());
+        assert_eq!(news(&log, &mut cursor, &chain[2]), []);
         reach(&log, &chain);
-        assert_eq!(log.advance(&mut place).heads, chain[3..]);
+        assert_eq!(news(&log, &mut cursor, &chain[4]), chain[3..]);
     }
 
     #[test]
-    fn a_client_is_told_as_soon_as_one_head_has_left_the_list() {
+    fn a_client_is_told_as_soon_as_one_head_has_left_the_log() {
         let (log, chain) = (HeadLog::default(), after(Header::default(), 0, MAX_HEADS + 1));
-        let (place, _) = log.place(None);
-        chain[..MAX_HEADS].chunks(1).for_each(|head| reach(&log, head));
-        let all = NewHeads { has_gap: false, heads: chain[..MAX_HEADS].to_vec() };
-        assert_eq!(log.advance(&mut { place }), all);
+        let (cursor, _) = log.end();
+        reach(&log, &chain[..MAX_HEADS]);
+        assert_eq!(news(&log, &mut { cursor }, &chain[MAX_HEADS - 1]), chain[..MAX_HEADS]);
         reach(&log, &chain[MAX_HEADS..]);
-        assert!(log.advance(&mut { place }).has_gap);
+        assert_eq!(log.heads_after(&mut { cursor }, &chain[MAX_HEADS], &|_| Vec::new()), None);
     }
 
     #[test]
     fn hashes_are_kept_for_a_filter_until_one_answer_has_no_room_for_them() {
         let (log, chain) =
             (HeadLog::default(), after(Header::default(), 0, MAX_HEADS + MAX_HASHES + 1));
-        let (place, _) = log.place(None);
-        log.keep_for_filters(Some(place));
+        let (cursor, _) = log.end();
+        log.keep_for_filters(Some(cursor.number()));
+        let poll = |head| log.blocks_after(&mut { cursor }, head, &|_| Vec::new());
         let (fitting, last) = chain.split_at(chain.len() - 1);
-        fitting.chunks(1).for_each(|head| reach(&log, head));
-        let all = Vec::from_iter(fitting.iter().map(TrustedHeader::hash));
-        assert!(log.advance_filter(&mut { place }) == Some(all));
+        reach(&log, fitting);
+        let all = Vec::from_iter(fitting.iter().map(TrustedHeader::block_ref));
+        assert!(poll(&fitting[fitting.len() - 1]) == Some(all));
         reach(&log, last);
-        assert_eq!(log.advance_filter(&mut { place }), None);
+        assert_eq!(poll(&last[0]), None);
     }
 
     #[test]
     fn a_branch_that_the_chain_returns_to_is_news_only_to_those_who_do_not_have_it() {
-        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 3));
-        let b = [&a[..1], &after(*a[0], 0xb, 1)].concat();
-        log.start(|| a[..2].to_vec());
-        reach(&log, &a);
-        let (mut early, _) = log.place(a.last());
-        reach(&log, &a[..2]);
-        let (mut late, _) = log.place(Some(&a[1]));
-        assert_eq!(log.advance(&mut late).heads, []);
-        reach(&log, &a);
-        assert_eq!(log.advance(&mut early).heads, []);
-        assert_eq!(log.advance(&mut late).heads, a[2..]);
+        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 4));
+        let b = after(*a[0], 0xb, 1);
+        reach(&log, &[&a[..3], &b, &a[3..]].concat());
+        let [mut prompt, mut slow] = [Cursor::at(&a[2]); 2];
+        let mut late = Cursor::at(&a[1]);
+        assert_eq!(news(&log, &mut prompt, &a[1]), []);
+        assert_eq!(news(&log, &mut prompt, &a[2]), []);
+        assert_eq!(news(&log, &mut late, &a[2]), a[2..3]);
 
-        reach(&log, &b);
-        assert_eq!(log.advance(&mut early).heads, b[1..]);
-        reach(&log, &a);
-        assert_eq!(log.advance(&mut early).heads, a[1..]);
+        assert_eq!(news(&log, &mut prompt, &b[0]), b);
+        assert_eq!(news(&log, &mut prompt, &a[3]), a[1..]);
+        assert_eq!(news(&log, &mut slow, &a[3]), a[3..]);
     }
 
     #[test]
-    fn a_skipped_block_that_the_node_goes_back_to_never_comes_after_its_descendant() {
-        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, 3));
-        let b = [&a[..2], &after(*a[1], 0xb, 1)].concat();
-        log.start(|| a[..1].to_vec());
-        let (mut prompt, mut slow) = (log.place(None).0, log.place(None).0);
-        let passed = [0, 1].map(|at| Passed { header: a[at].clone(), is_skipped: at == 1 });
-        log.note(|| a.last().cloned(), |_| passed.into());
-        assert_eq!(log.advance(&mut prompt).heads, a[2..]);
-        reach(&log, &a[..2]);
-        reach(&log, &b);
-        assert_eq!(log.advance(&mut prompt).heads, b[2..]);
-        assert_eq!(log.advance(&mut slow).heads, b[1..]);
+    fn blocks_that_the_node_never_stood_at_are_read_and_a_missing_one_is_not_passed_over() {
+        let (log, chain) = (HeadLog::default(), after(Header::default(), 0, 9));
+        reach(&log, &[chain[0].clone(), chain[8].clone()]);
+        let cursor = Cursor::at(&chain[0]);
+        let without = |lacked: u64| {
+            let chain = &chain;
+            move |block: BlockRef| {
+                let before = chain[..block.number as usize].iter().rev().take(3);
+                Vec::from_iter(before.take_while(|it| it.number != lacked).cloned())
+            }
+        };
+        assert_eq!(log.heads_after(&mut { cursor }, &chain[8], &without(0)).unwrap(), chain[1..]);
+        assert_eq!(log.heads_after(&mut { cursor }, &chain[8], &without(4)), None);
     }
 
     #[test]
-    fn the_list_keeps_none_of_a_blocks_transactions() {
+    fn the_log_keeps_none_of_a_blocks_transactions() {
         let json = r#"{"gasUsed":"0x1","transactions":["0x77"]}"#;
         let head = TrustedHeader::vouched_with(Default::default(), B256::ZERO, Some(json.into()));
         let log = HeadLog::default();
-        log.note(|| Some(head), |_| Vec::new());
-        let heads = log.advance(&mut Place::default()).heads;
+        let (mut cursor, _) = log.end();
+        log.reach(&head);
+        let heads = news(&log, &mut cursor, &head);
         assert_eq!(heads[0].source_json().as_deref(), Some(&br#"{"gasUsed":"0x1"}"#[..]));
     }
 }

@@ -37,7 +37,7 @@ pub mod units;
 pub use address::parse_address;
 pub use address_file::AddressFile;
 pub use advertised::Advertised;
-pub use backend::{Backend, GO_ON, MAX_SUBMITTED_HEADERS, Passed, SubmitError, TagError};
+pub use backend::{Backend, GO_ON, MAX_SUBMITTED_HEADERS, SubmitError, TagError};
 pub use datadir::{DataDir, DataDirError, parse_key, sync_name};
 pub use disk_probe::Probing;
 pub use durable::replace_operators_file;

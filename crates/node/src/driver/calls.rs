@@ -156,8 +156,12 @@ impl Backend for Node {
         self.shared.chain.ancestors(head, held)
     }
 
-    fn passed(&self, head: &TrustedHeader) -> Vec<crate::Passed> {
-        self.reader().map(|reader| self.shared.passed(head, &reader)).unwrap_or_default()
+    fn headers_down_from(&self, block: larkspur_chain::BlockRef) -> Vec<TrustedHeader> {
+        self.shared.chain.headers_down_from(block)
+    }
+
+    fn window_start(&self) -> u64 {
+        self.shared.chain.window_start()
     }
 
     fn possible_ancestor(&self, hash: B256, head: &TrustedHeader) -> Option<TrustedHeader> {

@@ -48,20 +48,19 @@ pub(super) struct HeadWatch(Option<B256>);
 impl HeadWatch {
     /// `heard` is the engine's newest header.
     pub(super) fn look(&mut self, shared: &Shared, heard: Option<&TrustedHeader>) {
-        let readable = || shared.readable().map(|(header, _)| header);
-        let head = readable().map(|header| header.hash());
+        let readable = shared.readable().map(|(header, _)| header);
         if let Some(log) = shared.head_log.get()
             && let Some(reader) = shared.store.reader()
         {
             log.start(|| reader.held());
-            match (head, heard) {
-                (Some(head), _) if !log.is_latest(head) => {
-                    log.note(readable, |head| shared.passed(head, &reader));
-                }
-                (None, Some(heard)) => log.hear(heard),
-                _ => {}
+            if let Some(heard) = heard {
+                log.hear(heard, || shared.chain.heard_ancestors(heard));
+            }
+            if let Some(head) = &readable {
+                log.reach(head);
             }
         }
+        let head = readable.map(|header| header.hash());
         if mem::replace(&mut self.0, head) != head {
             shared.head_moves.tell();
         }

@@ -1,13 +1,12 @@
 //! What the node's threads share. No lock here is ever held across a disk write.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_gateway::Follower;
-use larkspur_store::{Reader, View};
+use larkspur_store::View;
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
 
@@ -24,7 +23,7 @@ use super::stopwatch::Stopwatch;
 use crate::disk_probe::DiskProbe;
 use crate::proposals::Proposals;
 use crate::supervisor::Access;
-use crate::{Forks, HeadLog, Passed, RootSources, Settings};
+use crate::{Forks, HeadLog, RootSources, Settings};
 
 pub(super) struct Shared {
     pub inbox: Arc<Inbox>,
@@ -63,7 +62,7 @@ pub(super) struct Shared {
     /// Why no node can be started in place of this one, which has stopped.
     pub start_failure: Mutex<Option<String>>,
     pub head_moves: HeadMoves,
-    /// Where each root at which the node is synced is noted, once the node is served over HTTP.
+    /// Where each header that the node hears of is noted, once the node is served over HTTP.
     pub head_log: OnceLock<Arc<HeadLog>>,
     started: Instant,
     stopping: AtomicBool,
@@ -142,17 +141,6 @@ impl Shared {
         // This comes first, so that a link which ends meanwhile is seen by the second test.
         let limit = self.source_limit()?;
         self.store.synced(Now::unix_ms()).filter(|(header, _)| header.number <= limit)
-    }
-
-    /// See [`Backend::passed`](crate::Backend::passed).
-    pub(super) fn passed(&self, head: &TrustedHeader, reader: &Reader) -> Vec<Passed> {
-        let heard = self.chain.heard_ancestors(head).into_iter();
-        let heard = heard.map(|header| Passed { is_skipped: !reader.was_merged(&header), header });
-        let mut by_number = BTreeMap::new();
-        for block in heard.chain(Passed::applied(self.chain.ancestors(head, reader.held()))) {
-            by_number.insert(block.header.number, block);
-        }
-        by_number.into_values().collect()
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use alloy_primitives::U64;
+use alloy_primitives::{B256, U64};
 use larkspur_chain::Network;
 use larkspur_sync::Now;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Place, wait_until};
 use crate::{RUN, common};
@@ -51,8 +51,7 @@ fn a_filter_gives_the_blocks_that_were_applied_together_and_each_can_be_fetched(
         }
         fetched.last() > Some(&last.number)
     });
-    let has_healed = node.status()["heal_bytes"] != 0;
-    assert!(fetched.is_sorted_by(|a, b| a + 1 == *b || (has_healed && a < b)), "{fetched:?}");
+    assert!(fetched.is_sorted_by(|a, b| a + 1 == *b), "{fetched:?}");
 }
 
 #[test]
@@ -69,4 +68,36 @@ fn a_filter_outlasts_the_headers_that_the_node_keeps() {
     }));
     let answer = node.call("eth_getFilterChanges", filter);
     assert!(answer["result"] == json!(hashes), "{}", answer["error"]);
+}
+
+#[test]
+fn the_blocks_that_a_node_passes_in_a_pause_longer_than_its_window_are_in_its_filter_and_given_by_hash()
+ {
+    let place = Place::new();
+    place.write("network.toml", &Network { retained_roots: 4, ..common::network() }.to_toml());
+    let [_, _, mut validator] =
+        ["data/state", "peer/state", "validator"].map(|dir| common::genesis(&place.path(dir)));
+    let peer = place.start(&format!("{RUN} --datadir peer"));
+    let mut grow = || {
+        let (header, block) = common::advance(&mut validator);
+        assert_eq!(peer.submit(header.signed(), &block.encode())["result"], json!(header.hash()));
+        header.hash()
+    };
+    grow();
+    let node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+    node.wait_for_block(1);
+    let filter = json!([node.call("eth_newBlockFilter", json!([]))["result"]]);
+    node.signal(Signal::STOP);
+    let hashes = [(); 30].map(|()| grow());
+    node.signal(Signal::CONT);
+    node.wait_for_block(31);
+
+    assert_eq!(node.call("eth_getFilterChanges", filter)["result"], json!(hashes));
+    for hash in hashes {
+        let [ours, peers] =
+            [&node, &peer].map(|it| it.call("eth_getBlockByHash", json!([hash]))["result"].take());
+        assert_eq!((&ours["hash"], &ours), (&json!(hash), &peers));
+    }
+    let unknown = node.call("eth_getBlockByHash", json!([B256::repeat_byte(9)]));
+    assert_eq!(unknown.get("result"), Some(&Value::Null), "{unknown}");
 }

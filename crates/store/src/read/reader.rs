@@ -137,11 +137,6 @@ impl Reader {
         self.published.write().merged.extend(headers.map(|it| (it.number, it.hash())));
     }
 
-    /// Whether the block of `header` was, within the window and since the store was opened.
-    pub fn was_merged(&self, header: &TrustedHeader) -> bool {
-        self.published.read().merged.get(&header.number) == Some(&header.hash())
-    }
-
     /// How many more roots it would hold if it had the time, the memory, and the room under its bound.
     pub fn roots_given_up(&self) -> usize {
         self.published.read().given_up.len()

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
+use larkspur_chain::{BlockRef, Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_store::{OldBlocks, Reader, Skip, View};
 use larkspur_wire::{Chunks, Raw, Request, Response, Tip};
 use parking_lot::RwLock;
@@ -15,6 +15,9 @@ use super::gate::{Barred, LastStep, Purpose};
 use super::links::Lines;
 use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers, ServedChunks};
+
+/// Five pages of the header log.
+const HEADERS_READ_TOGETHER: usize = 250;
 
 /// All that is known of the chain besides its blocks, at one moment.
 #[derive(Clone, Debug)]
@@ -354,6 +357,27 @@ impl ChainReader {
         line.filter_map(|(number, hash)| known.headers.get(number).filter(|it| it.hash() == hash))
             .cloned()
             .collect()
+    }
+
+    /// The header of `block`, if the node has it, and those of some of its ancestors, newest first. This may read the
+    /// header log, whose headers have no signatures.
+    pub fn headers_down_from(&self, block: BlockRef) -> Vec<TrustedHeader> {
+        let known = self.snapshot.read().clone();
+        let in_memory = |block: BlockRef| {
+            let is_named = |header: &TrustedHeader| header.hash() == block.hash;
+            let heard = known.headers.get(block.number).cloned().filter(is_named);
+            heard.or_else(|| known.stored.held_header(block.number).filter(is_named))
+        };
+        if let Some(newest) = in_memory(block) {
+            return std::iter::successors(Some(newest), |it| in_memory(it.parent_ref()?)).collect();
+        }
+        let logged = known.headers_up_to(block, HEADERS_READ_TOGETHER).into_iter().rev();
+        logged.map(|header| TrustedHeader::vouched(header, header.hash())).collect()
+    }
+
+    /// The lowest number of the window.
+    pub fn window_start(&self) -> u64 {
+        self.snapshot.read().headers.oldest_number()
     }
 
     /// Whether the chain has left `header` behind. The store may still hold its root, but nothing

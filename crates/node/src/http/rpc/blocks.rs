@@ -21,6 +21,10 @@ use crate::http::listener::AnswerSize;
 /// The fields for which a root source's head is trusted, even if it cannot be hashed.
 const FOLLOWED_FIELDS: [&str; 5] = ["number", "hash", "parentHash", "stateRoot", "timestamp"];
 
+/// The header log has no index of hashes, so a search for one reads each header on its way. An Ethereum chain's state
+/// has as many hashes (EIP-2935).
+const SEARCHED_BLOCKS: u64 = 8_191;
+
 /// No block is executed here, but estimates and forks take this as their limit. It is mainnet's at Osaka.
 const GAS_LIMIT: u64 = 60_000_000;
 
@@ -60,6 +64,7 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
 
 /// Where a block is to be had.
 pub(super) enum Found {
+    /// The node has its header, whether or not it holds its state.
     Held(TrustedHeader),
     /// Only the root source has this block. The header is our newest.
     AtSource(TrustedHeader, BlockRef),
@@ -99,17 +104,20 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         opened => return Ok(Found::Held(opened?.0)),
     };
     let (head, _) = source.open(BlockId::Latest)?;
-    // A filter names these too.
-    let mut passed = source.passed(&head).into_iter();
-    if let Some(block) = passed.find(|it| !it.is_skipped && id.names(&it.header)) {
-        return Ok(Found::Held(block.header));
+    let is_old = matches!(id, BlockId::Number(number) if number < source.window_start());
+    let lowest = if is_old { head.clone() } else { search(source, &head, id) };
+    if id.names(&lowest) {
+        return Ok(Found::Held(lowest));
     }
     let null = Found::Nowhere(Answer::NotYet { block: id, newest });
     let not_held = Error::NotHeld { block: id, oldest: oldest_held, newest };
     let has_source = source.gateway().has_source();
     match id {
         BlockId::Number(number) if number > newest => Ok(null),
-        BlockId::Hash(_) if !head.is_from_root_source() => Ok(null),
+        BlockId::Hash(hash) if !head.is_from_root_source() => {
+            let has_whole_window = lowest.number.saturating_sub(1) <= source.window_start();
+            if has_whole_window && hash != lowest.parent { Ok(null) } else { Err(not_held) }
+        }
         BlockId::Hash(hash) if has_source => Ok(Found::AtSource(head, BlockRef::Hash(hash))),
         // A block that was given above the newest would be null by its number.
         BlockId::Number(number) | BlockId::Exact(number, _) if has_source && number <= newest => {
@@ -117,6 +125,25 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         }
         _ => Err(not_held),
     }
+}
+
+/// Goes down from `head` by parent hashes, and returns the header of block `id`, or else the last one on the way.
+fn search(source: &dyn StateSource, head: &TrustedHeader, id: BlockId) -> TrustedHeader {
+    let end = match id {
+        BlockId::Number(number) | BlockId::Exact(number, _) => number,
+        BlockId::Hash(_) => head.number.saturating_sub(SEARCHED_BLOCKS).min(source.window_start()),
+        BlockId::Latest | BlockId::Safe | BlockId::Finalized => head.number,
+    };
+    let mut lowest = head.clone();
+    while let Some(parent) = lowest.parent_ref().filter(|parent| parent.number >= end) {
+        let headers = source.headers_down_from(parent);
+        let Some(next) = headers.iter().find(|it| id.names(it)).or(headers.last()) else { break };
+        lowest = next.clone();
+        if id.names(&lowest) {
+            break;
+        }
+    }
+    lowest
 }
 
 /// The header alone, as a subscription to `newHeads` gets it.
@@ -156,7 +183,7 @@ fn empty_block(header: &TrustedHeader) -> Value {
         "parentHash": header.parent,
         "timestamp": U64::from(header.timestamp_ms / 1_000),
         "stateRoot": header.root,
-        "size": U64::from(alloy_rlp::Encodable::length(header.signed())),
+        "size": U64::from(alloy_rlp::Encodable::length(&**header)),
         "gasLimit": U64::from(GAS_LIMIT),
 
         "baseFeePerGas": U64::ZERO,

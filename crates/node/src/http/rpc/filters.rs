@@ -1,7 +1,7 @@
 //! Block filters, with which a client that has no WebSocket polls for new heads.
 //!
 //! Their number is bounded. When it runs out, the client that has the most loses the one that it
-//! polled longest ago, so no client can take another's. A filter that has missed a head is lost too, which
+//! polled longest ago, so no client can take another's. A filter that would miss a block is lost too, which
 //! is the only way to tell its client.
 
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::error::Error;
 use super::heads::Heads;
 use super::params::Params;
-use crate::head_log::Place;
+use crate::head_log::Cursor;
 
 /// Two for each HTTP connection that there can be. They are so small that none needs to expire.
 const MAX_FILTERS: usize = 1_024;
@@ -35,7 +35,7 @@ pub(super) struct Filters {
 pub(super) struct Filter {
     client: Host,
     polled: Instant,
-    place: Place,
+    cursor: Cursor,
 }
 
 impl Filters {
@@ -44,7 +44,7 @@ impl Filters {
     }
 
     pub(super) fn install(&self, params: &mut Params) -> Result<Value, Error> {
-        let (place, _) = self.heads.streams.log.place(self.heads.readable().ok().as_ref());
+        let (cursor, _) = self.heads.cursor();
         // An id must not be guessed, nor mean another filter after a restart or at another node
         // behind the same load balancer.
         let id = U128::from(rand::random::<u128>());
@@ -52,7 +52,7 @@ impl Filters {
         if installed.len() >= MAX_FILTERS {
             evict(&mut installed);
         }
-        installed.insert(id, Filter { client: params.client, polled: Instant::now(), place });
+        installed.insert(id, Filter { client: params.client, polled: Instant::now(), cursor });
         self.keep_hashes_for(&installed);
         Ok(json!(id))
     }
@@ -63,8 +63,7 @@ impl Filters {
         let mut installed = self.heads.streams.filters.lock();
         let filter = installed.get_mut(&id).ok_or(Error::NoFilter)?;
         filter.polled = Instant::now();
-        self.heads.readable()?;
-        let hashes = self.heads.streams.log.advance_filter(&mut filter.place);
+        let hashes = self.heads.advance_filter(&mut filter.cursor)?;
         if hashes.is_none() {
             installed.remove(&id);
         }
@@ -82,7 +81,10 @@ impl Filters {
     }
 
     fn keep_hashes_for(&self, installed: &HashMap<U128, Filter>) {
-        self.heads.streams.log.keep_for_filters(installed.values().map(|it| it.place).min());
+        self.heads
+            .streams
+            .log
+            .keep_for_filters(installed.values().map(|it| it.cursor.number()).min());
     }
 }
 

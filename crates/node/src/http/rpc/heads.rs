@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
+use larkspur_wire::Host;
 use tokio::sync::{Notify, watch};
 
 use super::error::Error;
 use super::filters::Installed;
 use super::params::BlockId;
 use super::source::StateSource;
-use crate::head_log::{HeadLog, NewHeads, Place};
+use super::workers::Workers;
+use crate::head_log::{Cursor, HeadLog};
 
 /// How often that task looks while nothing can be read, or if its source does not tell of new heads.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,6 +30,14 @@ pub(in crate::http) struct Streams {
     pub(super) filters: Installed,
     /// Told each time that this happens.
     replaced: watch::Sender<()>,
+}
+
+/// What a subscriber has not had yet.
+#[derive(Default)]
+pub(super) struct NewHeads {
+    /// Whether blocks before these are left out, because they are too many or the node lacks their headers.
+    pub has_gap: bool,
+    pub heads: Vec<TrustedHeader>,
 }
 
 /// The heads of one node.
@@ -63,23 +73,64 @@ impl Heads {
         self.replaced.clone().changed().await.ok();
     }
 
-    /// The heads after `place`, which moves past them. It fails while the node is syncing.
-    pub(super) fn advance(&self, place: &mut Place) -> Result<NewHeads, Error> {
-        self.readable()?;
-        Ok(self.streams.log.advance(place))
+    /// The cursor of a client that comes now, and the head that it is at.
+    pub(super) fn cursor(&self) -> (Cursor, Option<TrustedHeader>) {
+        match self.readable() {
+            Ok(head) => (Cursor::at(&head), Some(head)),
+            Err(_) => self.streams.log.end(),
+        }
+    }
+
+    /// The heads after `cursor`, which moves past them. There are none while the node is syncing. Headers that are
+    /// not in memory are read on one of these `threads`.
+    pub(super) async fn advance(
+        &self,
+        cursor: &mut Cursor,
+        threads: &Arc<Workers>,
+        client: Host,
+    ) -> NewHeads {
+        let Ok(head) = self.readable() else { return NewHeads::default() };
+        if let Some(heads) = self.streams.log.heads_after(cursor, &head, &|_| Vec::new()) {
+            return NewHeads { has_gap: false, heads };
+        }
+        let (log, source, mut moved, newest) =
+            (self.streams.log.clone(), self.source.clone(), *cursor, head.clone());
+        let read = move || {
+            let heads = log.heads_after(&mut moved, &newest, &|it| source.headers_down_from(it))?;
+            Some((heads, moved))
+        };
+        if let Ok(Some((heads, moved))) = threads.run(client, read).await {
+            *cursor = moved;
+            return NewHeads { has_gap: false, heads };
+        }
+        let has_gap = cursor.has_begun();
+        *cursor = Cursor::at(&head);
+        NewHeads { has_gap, heads: vec![head] }
+    }
+
+    /// The hashes after `cursor`, which moves past them. This may wait for the disk. It fails while the node is
+    /// syncing, and gives nothing if a block would be left out.
+    pub(super) fn advance_filter(&self, cursor: &mut Cursor) -> Result<Option<Vec<B256>>, Error> {
+        let head = self.readable()?;
+        let read = |block| self.source.headers_down_from(block);
+        if let Some(blocks) = self.streams.log.blocks_after(cursor, &head, &read) {
+            return Ok(Some(blocks.iter().map(|block| block.hash).collect()));
+        }
+        if cursor.has_begun() {
+            return Ok(None);
+        }
+        *cursor = Cursor::at(&head);
+        Ok(Some(vec![head.hash()]))
     }
 
     /// The newest head. It is then in the log, though a read can see it a moment before the node notes it.
     pub(super) fn readable(&self) -> Result<TrustedHeader, Error> {
-        let open = || self.source.open(BlockId::Latest).map(|(head, _)| head);
         // Whoever fails here must be woken again, even if no poll falls in so short a pause.
-        let head = open().inspect_err(|_| {
+        let (head, _) = self.source.open(BlockId::Latest).inspect_err(|_| {
             self.publish(None);
             self.must_look.notify_one();
         })?;
-        if !self.streams.log.is_latest(head.hash()) {
-            self.streams.log.note(|| open().ok(), |head| self.source.passed(head));
-        }
+        self.streams.log.reach(&head);
         Ok(head)
     }
 

@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Rpc;
 use super::answer::ask_on_thread;
 use super::recent::Recent;
-use crate::head_log::{NewHeads, Place};
+use crate::head_log::Cursor;
 use crate::http::listener::{AnswerSize, Caller, Turn};
 
 /// How often the root source is asked for a subscriber, and the pause between. A backend that lags soon catches up.
@@ -49,10 +49,10 @@ pub(super) struct LogFeed {
 }
 
 impl LogFeed {
-    /// Delivers the logs of the heads after `place`, at which the client has the head `last`.
-    pub(super) async fn run(mut self, mut place: Place, mut last: Option<TrustedHeader>) {
+    /// Delivers the logs of the heads after `cursor`, at which the client has the head `last`.
+    pub(super) async fn run(mut self, mut cursor: Cursor, mut last: Option<TrustedHeader>) {
         let mut moves = self.rpc.heads.watch();
-        while Box::pin(self.catch_up(&mut place, &mut last)).await.is_some() {
+        while Box::pin(self.catch_up(&mut cursor, &mut last)).await.is_some() {
             tokio::select! {
                 Ok(()) = moves.changed() => {}
                 () = self.subscriber.closed() => return,
@@ -62,13 +62,9 @@ impl LogFeed {
         self.deliveries.send(failure).await.ok();
     }
 
-    async fn catch_up(&self, place: &mut Place, last: &mut Option<TrustedHeader>) -> Option<()> {
-        // While the node is syncing there are none.
-        let NewHeads { has_gap, heads } = self.rpc.heads.advance(place).unwrap_or_default();
-        if has_gap {
-            return None;
-        }
-        for head in heads {
+    async fn catch_up(&self, cursor: &mut Cursor, last: &mut Option<TrustedHeader>) -> Option<()> {
+        // The root source fills a gap between two heads, or the subscription ends.
+        for head in self.rpc.new_heads(cursor, &self.caller).await.heads {
             let steps = match last.replace(head.clone()) {
                 Some(last) => self.steps(last, head.clone()).await?,
                 None => self.first_steps(head.clone()).await?,

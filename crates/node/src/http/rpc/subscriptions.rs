@@ -3,7 +3,6 @@
 //! No stream has a gap that the client cannot see. One in the changes is announced. The other
 //! subscriptions have no way to say so, and their connection is closed instead.
 
-use std::collections::HashSet;
 use std::future::ready;
 use std::sync::Arc;
 
@@ -18,12 +17,13 @@ use super::answer::to_json;
 use super::blocks::header_json;
 use super::changes::{self, Start};
 use super::error::Error;
+use super::heads::NewHeads;
 use super::log_feed::{Delivery, LogFeed};
 use super::logs;
 use super::params::{BlockId, Params};
 use super::recent::Recent;
 use super::websocket::Client;
-use crate::head_log::{NewHeads, Place};
+use crate::head_log::Cursor;
 use crate::http::CALL_TIMEOUT;
 use crate::http::listener::{Caller, Turn};
 
@@ -43,14 +43,21 @@ pub(super) struct Subscription {
 }
 
 enum Kind {
-    Heads(Place),
+    Heads(Cursor),
     /// It has the head that the client has come to, if that is known.
-    Changes(Place, Option<TrustedHeader>),
+    Changes(Cursor, Option<TrustedHeader>),
     Logs {
         filter: Box<Filter>,
         /// Dropping this ends its [`LogFeed`].
         _feed: oneshot::Receiver<()>,
     },
+}
+
+impl Rpc {
+    /// See [`Heads::advance`](super::heads::Heads::advance).
+    pub(super) async fn new_heads(&self, cursor: &mut Cursor, caller: &Caller) -> NewHeads {
+        self.heads.advance(cursor, &self.read_threads, caller.client).await
+    }
 }
 
 impl Subscription {
@@ -63,12 +70,12 @@ impl Subscription {
         deliveries: impl FnOnce() -> mpsc::Sender<Delivery>,
     ) -> Result<Self, Error> {
         const RULE: &str = r#"a subscription is to "newHeads", to "stateChanges" or, under a root source, to "logs""#;
-        let head = rpc.heads.readable().ok();
-        let (place, before) = rpc.heads.streams.log.place(head.as_ref());
+        let (cursor, before) = rpc.heads.cursor();
+        let head = before.clone().filter(|_| cursor.has_begun());
         // Changes need a state that the client could read. Logs are owed from the newest block on, stale or not.
         let kind = match &*params.plain::<String>(RULE)? {
-            "newHeads" => Kind::Heads(place),
-            "stateChanges" => Kind::Changes(place, head),
+            "newHeads" => Kind::Heads(cursor),
+            "stateChanges" => Kind::Changes(cursor, head),
             "logs" if rpc.source.gateway().has_source() => {
                 let filter = Box::new(logs::take_filter(params)?);
                 // The node could prove no log of such a chain, and would close the connection at its next block.
@@ -86,7 +93,7 @@ impl Subscription {
                     deliveries: deliveries(),
                     subscriber,
                 };
-                tokio::spawn(feed.run(place, before));
+                tokio::spawn(feed.run(cursor, before));
                 Kind::Logs { filter, _feed }
             }
             _ => return Err(Error::Params(RULE.into())),
@@ -108,8 +115,8 @@ impl Subscription {
     /// connection must end.
     pub(super) async fn catch_up(&mut self, rpc: &Rpc, client: &mut Client) -> Option<()> {
         match &mut self.kind {
-            Kind::Heads(place) => {
-                let NewHeads { has_gap, heads } = rpc.heads.advance(place).unwrap_or_default();
+            Kind::Heads(cursor) => {
+                let NewHeads { has_gap, heads } = rpc.new_heads(cursor, &client.caller).await;
                 if has_gap {
                     return None;
                 }
@@ -121,14 +128,19 @@ impl Subscription {
                     client.notify(self.id, &json).await?;
                 }
             }
-            Kind::Changes(place, last) => {
-                let mut heads = rpc.heads.advance(place).unwrap_or_default().heads;
+            Kind::Changes(cursor, last) => {
+                let NewHeads { has_gap, mut heads } = rpc.new_heads(cursor, &client.caller).await;
                 // One gap then leads to a state that can still be downloaded.
-                if let [_, .., newest] = &heads[..] {
-                    let held = rpc.source.ancestors(newest);
-                    let held =
-                        HashSet::<B256>::from_iter(held.iter().chain([newest]).map(|it| it.hash()));
-                    heads.retain(|head| held.contains(&head.hash()));
+                if (has_gap || heads.len() > 1)
+                    && let Some(newest) = heads.last().cloned()
+                {
+                    let first = match last {
+                        Some(last) if has_gap => last.number + 1,
+                        _ => heads[0].number,
+                    };
+                    heads = rpc.source.ancestors(&newest);
+                    heads.retain(|held| held.number >= first);
+                    heads.push(newest);
                 }
                 for head in heads {
                     let from = last.replace(head.clone());

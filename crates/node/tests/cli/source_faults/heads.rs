@@ -177,7 +177,7 @@ fn roots_from_before_a_skipped_block_are_read_and_a_filter_gives_them() {
     assert_eq!(it.balance_at("0x1")["result"], "0x64");
     assert_eq!(it.balance_at("0x3")["error"]["code"], -32001);
     let heads = it.node.call("eth_getFilterChanges", filter)["result"].take();
-    assert_eq!(heads, json!([0xa2, 0xa4].map(B256::repeat_byte)));
+    assert_eq!(heads, json!([0xa2, 0xa3, 0xa4].map(B256::repeat_byte)));
 }
 
 #[test]

@@ -13,7 +13,6 @@ use tungstenite::{Message, WebSocket};
 
 use super::{NETWORK, Sourced};
 use crate::RUN;
-use crate::source::block;
 use crate::websockets::{call, connect, next_text};
 
 fn subscribe(it: &Sourced, kind: &str) -> WebSocket<TcpStream> {
@@ -100,8 +99,8 @@ fn a_subscriber_that_comes_before_the_node_is_synced_gets_the_logs_of_the_blocks
     give_each_block_a_log(&it);
     for name in [0xa3, 0xa4] {
         assert_eq!(next_news(&mut logs)["blockHash"], json!(B256::repeat_byte(name)));
+        assert_eq!(next_news(&mut heads)["hash"], json!(B256::repeat_byte(name)));
     }
-    assert_eq!(next_news(&mut heads)["hash"], block((0xa4, 0xa3, it.root))["hash"]);
 }
 
 #[test]
@@ -141,4 +140,17 @@ fn a_subscriber_in_a_first_join_gets_the_logs_of_a_branch_that_replaces_the_firs
         let log = iter::repeat_with(|| next_news(&mut logs)).find(|log| log["removed"] == false);
         assert_eq!(log.unwrap()["blockHash"], json!(B256::repeat_byte(name)));
     }
+}
+
+#[test]
+fn a_filter_and_a_subscriber_are_told_when_the_node_has_no_headers_for_a_gap() {
+    let it = Sourced::start();
+    it.place.write("network.toml", &NETWORK.replace("32", "2"));
+    let it = it.restart();
+    let filter = json!([it.node.call("eth_newBlockFilter", json!([]))["result"]]);
+    let mut socket = subscribe(&it, "newHeads");
+    it.source.add(&Vec::from_iter((0xa2..=0xa9).map(|name| (name, name - 1, it.root))));
+    it.node.wait_for_block(9);
+    assert_eq!(it.node.call("eth_getFilterChanges", filter)["error"]["code"], -32000);
+    assert!(next_text(&mut socket).is_err());
 }
