@@ -100,6 +100,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Proposals](proposals.md)
 - [A root source is many machines](many-backends.md) (replaced)
 - [Following heads by three rules](following-heads.md)
+- [Each head is linked to a block of the node's own](linking-every-head.md)
+- [Comparing the EVM with the source's](probing-the-evm.md)
 - [Proving a root source's answers](proved-answers.md)
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Where a store stands](where-a-store-stands.md) (partly replaced)
@@ -219,7 +221,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 
 ### Running a node
 
-- [One list of heads for filters and subscriptions](a-log-of-heads.md)
+- [One list of heads for filters and subscriptions](a-log-of-heads.md) (replaced)
+- [A cursor on the chain](a-cursor-on-the-chain.md)
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
 - [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md) (partly replaced)

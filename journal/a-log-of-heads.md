@@ -1,5 +1,7 @@
 # One list of heads for filters and subscriptions
 
+Replaced by [a cursor on the chain](a-cursor-on-the-chain.md).
+
 ## The problem
 
 A client's cursor was the hashes of the roots that were held when it last asked, and its news was what was held now, less those. Testers found four ways in which that is wrong:

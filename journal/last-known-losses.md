@@ -1,5 +1,7 @@
 # The last known losses and wrong answers
 
+Partly overturned: [a probe](probing-the-evm.md) now shows a fork that nobody describes, and [a longer walk](linking-every-head.md) shows another chain with our id.
+
 Each case here had a failing test before its fix. The rule is the usual one: record the fact, or refuse.
 
 ## Forks that a source has described

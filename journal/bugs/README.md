@@ -497,6 +497,18 @@ Finding nodes, and a node's own address.
 
 Root sources, other clients, and forks of a pinned state.
 
+- [A canonical block that a heal had skipped was `null` by hash](ethereum/skipped-block-is-null.md)
+- [Filters and subscribers lost blocks without a word, and got some twice](ethereum/streams-lose-and-repeat-blocks.md)
+- [An empty bloom hid the logs of its block](ethereum/empty-bloom-hides-logs.md)
+- [A search that was passed on gained an empty list of addresses](ethereum/empty-address-list-is-passed-on.md)
+- [A backend of another chain with the same id gave the head](ethereum/same-id-gives-the-head.md)
+- [A backend of a longer chain stopped a node that had a floor](ethereum/longer-chain-stops-a-floor.md)
+- [The walk to the floor began again at each start, and a pruned source left no way out](ethereum/walk-starts-over.md)
+- [A head from the future stopped reads until its date](ethereum/future-head-stops-reads.md)
+- [`eth_feeHistory` gave wrong blob fees under a list of forks that was out of date](ethereum/fee-history-has-wrong-blob-fees.md)
+- [A listed fork that kept the blob settings stopped all calls](ethereum/right-list-is-contradicted.md)
+- [Calls kept the old rules after a fork that nobody had described](ethereum/undescribed-fork-keeps-old-rules.md)
+- [A refused send locked its account out](ethereum/refused-send-locks-the-account.md)
 - [A stream got an ancestor of its last head](ethereum/ancestor-after-its-descendant.md)
 - [The fees and blocks of another branch were given as those of the node's own](ethereum/answers-from-another-branch.md)
 - [A backend that had missed a fork gave calls the old rules](ethereum/backend-that-missed-a-fork.md)

@@ -1,0 +1,27 @@
+# Each head is linked to a block of the node's own
+
+## The problem
+
+A node without a floor took any head whose transactions had its chain id, so [another chain with that id](bugs/ethereum/same-id-gives-the-head.md) got through. A node with a floor walked down any head, [however far](bugs/ethereum/longer-chain-stops-a-floor.md), and did nothing else meanwhile.
+
+## Options
+
+| option | result |
+|---|---|
+| Ask the source for our head by number | Another backend may answer. Only an answer that has the new head's hash says anything of that head. |
+| Read an old hash by `eth_call` at the head (EIP-2935) | It reaches 8,191 blocks, and only since Prague. A second step needs an old state, which most sources lack. |
+| Always walk to block 0 | That is 20 million calls on mainnet. |
+| **Walk until a block of the node's own** | Chosen. A floor already needed that walk, so all nodes now have one rule. |
+
+A walk that passes all blocks of the node has found either another chain or a deep reorg. A node that has just joined knows two blocks, and must follow a reorg of three. So block 0 decides if the file names it and it is within 4,096 blocks.
+Otherwise the head is refused if the node's blocks span 128 numbers, which is more than Ethereum ever leaves unfinalized in normal times, or begin at block 0.
+
+A long walk makes way for a poll after eight rounds. If the poll gives another head, the walk is put aside, and a later walk that reaches its head goes on at its lowest block. The longest such run is saved, so a restart goes on there too.
+
+## What is left
+
+- A source that lacks the headers between its head and the node's blocks is still believed for a head with the right chain id, on the second attempt. To refuse would strand every node that was away from a pruned source.
+- A joining node has no block to compare.
+- A chain that shares a block with the node is a branch.
+
+A floor refuses the first and the last.

@@ -1,0 +1,29 @@
+# Comparing the EVM with the source's
+
+## The problem
+
+After a fork that adds no header field, and that no list and no `eth_config` has described, calls ran under the old rules. On a chain with its own instructions or prices they ran under Ethereum's. Two earlier entries said that the node cannot see either.
+It can: the source has the chain's EVM, and runs code for anyone.
+
+## Options
+
+| option | result |
+|---|---|
+| Refuse calls once the built-in schedule is old | A date says nothing of a private chain, and would stop right calls on mainnet. |
+| Require `eth_config` | A late backend describes the old fork, and many providers lack the method. |
+| Send each call to the source too | It doubles the provider's bill, and shows it every client's calls. |
+| **Run one probe on both sides at each block** | Chosen. The call names the block by hash, so only a backend that has the block can answer. |
+
+The probe deploys a contract with a stub for each instruction, calls each stub and each precompile with a fixed amount of gas, and hashes the outcome, the gas used and the length of the result. It needs no override, and only instructions that Paris has.
+Its result differs between any two of the six forks, and equals go-ethereum 1.17.12's at Prague, Osaka and Amsterdam. No other client was tried. The source can only stop calls with it, and cannot change a result.
+
+Where a fork is only the operator's list, the probe leaves out addresses that are no precompile of that fork. A call that reaches one of those is refused anyway, and all other calls on such a chain stay answered.
+
+A failed comparison is saved with the forks, so that it holds while the source is down, after a restart and in a backup. The next comparison that agrees ends it.
+
+## What is left
+
+- A source that runs no calls shows nothing. To refuse calls then would break the promise that calls go on while the source is down.
+- A backup that is pinned without a source knows only what its node had found, and a node compares only when a client calls.
+- Each instruction runs once, with zeros. A change that only other arguments show is missed, such as the price of a new slot. So is a change of a transaction's own gas, or a precompile at a high address.
+- `--evm-fork` skips the comparison. The flag is how an operator reads tokens on a chain whose EVM is known to differ, so with it a modified instruction still gives Ethereum's result.
