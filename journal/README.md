@@ -113,6 +113,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A restart begins an epoch, and a new network file begins a new node](restarting-a-network.md)
 - [One block log](block-log.md)
 - [A log of headers, and fetching the links](header-log.md)
+- [No gap is crossed, so every node fills its header log](filling-the-header-log.md)
 - [A block's root is known before any of it is written](root-before-the-write.md)
 - [An access list is a block like our own](access-lists.md)
 - [Bearing the root sources that operators have](real-root-sources.md)

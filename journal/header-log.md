@@ -1,6 +1,6 @@
 # A log of headers, and fetching the links
 
-[The design](../docs/design/headers.md) says what is built.
+Partly replaced: a node now [fills the holes and the past of its log](filling-the-header-log.md). [The design](../docs/design/headers.md) says what is built.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Parent hashes choose the chain, from one anchor
 
+Partly replaced: [no node crosses a gap on a timer](filling-the-header-log.md), and [a restart file gives up only older blocks](bugs/trust/old-restart-file-erases-blocks.md).
+
 ## The problem
 
 A node knew one header for each number of one window, and a heal needed only a fresh signed header. Nothing had to link that header to the node's own block.

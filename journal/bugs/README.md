@@ -144,6 +144,18 @@ Applying, confirming and taking back blocks; two headers of one number.
 
 Validators, handovers, network files, restarts of a network, and clocks.
 
+- [After a block was given up, one fault lowered the floor](trust/floor-falls-on-a-new-chain.md)
+- [A node confirmed a block that it had never checked](trust/unchecked-block-is-confirmed.md)
+- [One unreadable sector made a follower a confirming node for good](trust/bad-sector-makes-a-follower-wait.md)
+- [After eight heals a node denied a block that it had confirmed](trust/checked-block-is-forgotten.md)
+- [An old restart file erased blocks that were confirmed after it](trust/old-restart-file-erases-blocks.md)
+- [A follower crossed to a second chain on a timer](trust/follower-crosses-to-a-second-chain.md)
+- [One failed write of a header stranded a peer](trust/lost-header-strands-a-peer.md)
+- [A block from another network file passed for an equivocation](trust/foreign-block-accuses-the-validators.md)
+- [After `--give-up-block` a node healed, and refused reads](trust/conflict-outlasts-giving-up.md)
+- [A handover that was dated a day ahead halted a node](trust/fetched-future-handover-halts.md)
+- [A joiner did not go on to a restarted chain that stood still](trust/joiner-ignores-a-restarted-chain.md)
+- [A reset left a network that took no block](trust/reset-keeps-the-old-epoch.md)
 - [After a block is given up, a lagging peer can shorten the node's trust](trust/lagging-peer-shortens-trust.md)
 - [A node went back from a misdated root to its own ancestor](trust/ancestor-unseats-a-misdated-root.md)
 - [A confirmed block that was dated before its parent was erased](trust/block-older-than-its-parent.md)

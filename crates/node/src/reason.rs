@@ -207,8 +207,9 @@ impl Reason {
                  that block, restart with --give-up-block and its hash."
             }
             Self::Unlinked(_) => {
-                "Name a node that has followed the chain since that block with --peer. If there is \
-                 none, and nobody needs this node's state, restart with --give-up-block and that hash."
+                "The node is looking for a peer that has them; name one with --peer. Check that the \
+                 network file is the right one, and a current one if the node was away for its trust \
+                 period. If nobody needs that block, restart with --give-up-block and its hash."
             }
             Self::UnknownValidators(_) => {
                 "The node is asking them for the handovers. If it lasts, they lack those or are \

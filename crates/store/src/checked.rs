@@ -2,13 +2,14 @@
 //!
 //! That is known only of a block that was applied by itself to all of that state. A heal shows that a root is
 //! right, and blocks that are applied as one show it of their sum. Neither says anything of a single block.
-//! The commit that declares a block also notes it here, so no crash parts the two.
+//! The commit that declares a block also notes it here, so no crash parts the two. A commit has only the latest such
+//! blocks. The [header log](crate::header_log) has a bit for each, which is written after that commit.
 
 use alloy_primitives::B256;
 use alloy_rlp::{Decodable, EMPTY_LIST_CODE, RlpDecodable, RlpEncodable, RlpEncodableWrapper};
-use larkspur_chain::{BlockRef, TrustedHeader};
+use larkspur_chain::{BlockRef, Header, TrustedHeader};
 
-/// Every commit has them all. Only a heal or a backlog ends a run, and validators send only recent blocks again.
+/// Every commit has them all. Only a heal or a backlog ends a run.
 const MAX_RUNS: usize = 8;
 
 /// The latest runs of such blocks, oldest first.
@@ -35,6 +36,19 @@ impl CheckedBlocks {
     pub fn last_with(&self, number: u64) -> Option<BlockRef> {
         let run = self.0.iter().rfind(|run| (run.first..=run.last).contains(&number))?;
         Some(BlockRef { number: run.last, hash: run.last_hash })
+    }
+
+    /// Whether the block of `header` is the newest of them.
+    pub(crate) fn ends_at(&self, header: &Header) -> bool {
+        self.0.last().is_some_and(|run| run.last == header.number && run.last_hash == header.hash())
+    }
+
+    /// The last block of each run, and how many blocks the run has.
+    pub(crate) fn runs(&self) -> impl Iterator<Item = (BlockRef, u64)> {
+        let count = |run: &Run| run.last.saturating_sub(run.first).saturating_add(1);
+        self.0
+            .iter()
+            .map(move |run| (BlockRef { number: run.last, hash: run.last_hash }, count(run)))
     }
 
     /// Notes that blocks have led from all of `base`'s state to `header`.

@@ -3,6 +3,7 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
+use larkspur_chain::TrustedHeader;
 use larkspur_trie::EMPTY_ROOT;
 use twox_hash::XxHash3_64;
 
@@ -44,6 +45,8 @@ pub(crate) struct Meta {
     pub facts: Option<Facts>,
     /// Only while damage has set it back, or a repair has yet to find out whether it has.
     pub dropped: Option<Dropped>,
+    /// How many chains a person had had the node leave when the base was declared, if any. From format 14 on.
+    pub chains_left: Option<u64>,
 }
 
 /// What a commit may end with from format 12 on.
@@ -69,6 +72,7 @@ impl Default for Meta {
             position: Position::default(),
             facts: None,
             dropped: None,
+            chains_left: None,
         }
     }
 }
@@ -79,6 +83,11 @@ impl Meta {
         self.stored_bytes
             .saturating_sub(self.swept_code_bytes)
             .saturating_sub(self.released_code_bytes)
+    }
+
+    /// The base, and how many chains the node had left when it declared that.
+    pub(crate) fn declared(&self) -> Option<(&TrustedHeader, u64)> {
+        Some((self.position.base()?, self.chains_left.unwrap_or(0)))
     }
 
     /// Whether the store has never been complete, and still lacks ranges of accounts.

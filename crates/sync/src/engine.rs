@@ -294,7 +294,7 @@ impl Engine {
             (Event::Branch(headers), _) => self.on_branch(headers),
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
             (Event::Links(headers), _) => self.chain.note_links(&headers),
-            (Event::HeadersLogged(logged), _) => self.chain.on_logged_headers(logged),
+            (Event::HeadersLogged(logged), _) => self.chain.on_logged_headers(logged, now),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}

@@ -33,6 +33,7 @@ pub struct Resume {
     /// See [`Store::lost_base`].
     pub(crate) lost: Option<TrustedHeader>,
     pub(crate) notes: Box<ChainNotes>,
+    pub(crate) has_confirmed: bool,
     pub(crate) submitted: Option<Submitted>,
     pub(crate) proofs: Option<Box<Proofs>>,
 }
@@ -73,6 +74,7 @@ impl Resume {
             handovers: store.saved_handovers()?,
             lost,
             notes: Box::new(store.reader().chain_notes()),
+            has_confirmed: store.has_confirmed(),
             submitted: store.submitted()?,
             proofs: store.saved_proofs().map(Box::new),
         })

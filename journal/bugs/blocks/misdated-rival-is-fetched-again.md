@@ -18,4 +18,4 @@ It keeps its own block, and no answer is wrong.
 
 **Fix.** None was tried. The node should remember the hash of a block that it has dropped for its parent.
 
-**Test.** `known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once`, in `testing/simulator/src/tests/faults.rs`, has the first seed.
+**Test.** `known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once`, in `crates/sync/tests/traps/giving_up.rs`, stages the first seed's case. The seeds no longer show the bug, since their draws change with every request that a node makes.

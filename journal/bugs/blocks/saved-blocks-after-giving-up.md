@@ -11,4 +11,4 @@ After the crash the node knows only header 11. It asks for the headers between, 
 
 **Fix.** None was tried. The node could save with each block whether it came after the block was given up, or wait for the headers before it asks.
 
-**Test.** `known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash`, in `testing/simulator/src/tests/faults.rs`.
+**Test.** `known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash`, in `crates/sync/tests/traps/giving_up.rs`. The seed no longer shows the bug, since its draws change with every request that a node makes.

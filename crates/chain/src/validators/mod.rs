@@ -124,9 +124,11 @@ impl ValidatorHistory {
         self.known.equivocation.get_or_insert(proof);
     }
 
-    /// Forgets that proof, since the operator has given up the node's own side of it.
+    /// Forgets that proof, also as a conflict, since the operator has given up the node's own side of it.
     pub fn forget_two_chains(&mut self) {
-        self.known.equivocation = None;
+        if self.known.equivocation.take().is_some() {
+            self.known.conflict = None;
+        }
         self.known.latest = None;
     }
 

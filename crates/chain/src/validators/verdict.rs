@@ -1,7 +1,7 @@
 //! What the network file, and the handovers since, say of the header that is on a node's own disk.
 //!
 //! That header was trusted once, but perhaps under another file. The clock and the trust period play
-//! no part here: being old contradicts nothing.
+//! no part in the verdict: being old contradicts nothing.
 
 use super::{ValidatorHistory, is_past};
 use crate::{Genesis, TrustedHeader};
@@ -19,13 +19,21 @@ pub enum Verdict {
 
 impl ValidatorHistory {
     /// Whether the network file restarts the chain, and `header`, which is on our disk, is known to be from before that
-    /// restart. An old file that is put back says nothing of the blocks of a later one, since its author had not seen those.
+    /// restart. The file says nothing of a later block, since its author had not seen that. A file that a node has
+    /// renewed does not say when the restart was, and so gives up no block.
     pub fn is_before_restart(&self, header: &TrustedHeader) -> bool {
         let file = self.network.epoch();
-        file.restarted_from.is_some_and(|last| last != header.hash())
+        file.restart_ms().is_some_and(|restart_ms| header.timestamp_ms <= restart_ms)
+            && file.restarted_from != Some(header.hash())
             && header.handover != file.handover
             && (header.epoch == 0 || self.began_before_restart(header))
             && (header.epoch <= file.number || self.is_of_another_line(header))
+    }
+
+    /// Whether the network file is dated a whole trust period after `header`, which is on our disk.
+    pub fn had_expired_before_file(&self, header: &TrustedHeader) -> bool {
+        let age = super::age(header.timestamp_ms, self.network.epoch().timestamp_ms);
+        self.network.trust_period.is_some_and(|period| age >= period)
     }
 
     /// Judges a header that is on our disk. Its signatures are checked again, which takes up to a

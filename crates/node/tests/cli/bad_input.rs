@@ -192,6 +192,10 @@ fn a_network_that_is_reset_gets_a_new_genesis_and_refuses_the_data_folders_of_th
     place.refuses(&format!("{init} other --timestamp-ms 1"), 1, &["not the genesis"]);
     place.start(RUN).stop();
 
+    let restarted = Network::parse(&without_genesis).unwrap();
+    let validators = restarted.validators.clone();
+    place.write("network.toml", &restarted.restarted(&Default::default(), validators, 1).to_toml());
+    place.refuses(&format!("{init} reset"), 1, &["remove", "[epoch]"]);
     place.write("network.toml", &without_genesis);
     assert_ne!(place.output(&format!("{init} reset")), first);
     place.refuses(RUN, 1, &["data", "another genesis"]);

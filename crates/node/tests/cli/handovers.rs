@@ -314,7 +314,8 @@ fn a_longer_history_is_kept_under_the_other_ones_current_file_and_is_left_under_
 
     place.write("current.toml", &place.output("network current --datadir data"));
     let loser = join(&place, "loser", "current.toml", &first);
-    loser.wait_for("equivocation");
+    // That file does not vouch for the signers of its block, so it accuses nobody.
+    assert_eq!(loser.wait_for("unlinked")["equivocations"], 0);
     assert!(place.output("verify --datadir loser").contains("block 4"));
     drop((first, loser));
 

@@ -45,7 +45,7 @@ pub(super) fn read_into(
             Name::Submitted => {
                 let Some(Submitted { header, block }) = submitted(&bytes) else { continue };
                 let signed = header.signed().clone();
-                if contents.ending.floor == Anchor::default() {
+                if contents.ending.floor.declared.is_none() {
                     contents.ending.floor = Anchor::default().with_confirmed(&header);
                 }
                 vec![SavedBlock { signed, block }]

@@ -97,9 +97,9 @@ impl BlockLog {
         }
     }
 
-    /// Reads its files, for the store of `log`, which is known to have `declared` this header. Unless the
-    /// folder is read-only it raises the floor that far, and returns false if the disk is too full for that.
-    pub(crate) fn load(&self, log: &Log, declared: Option<&TrustedHeader>) -> Result<bool> {
+    /// Reads its files, for the store of `log`, which is known to have `declared` this header after it had left so many
+    /// chains. It raises the floor that far, and returns false if the disk is too full to save that.
+    pub(crate) fn load(&self, log: &Log, declared: Option<(&TrustedHeader, u64)>) -> Result<bool> {
         self.load_for(log, declared, None)
     }
 
@@ -107,7 +107,7 @@ impl BlockLog {
     pub(crate) fn load_for(
         &self,
         log: &Log,
-        declared: Option<&TrustedHeader>,
+        declared: Option<(&TrustedHeader, u64)>,
         head: Option<&TrustedHeader>,
     ) -> Result<bool> {
         self.change(|state| {
@@ -122,34 +122,19 @@ impl BlockLog {
             self.extra_bytes.store(extra_bytes, Ordering::Relaxed);
             state.budget_bytes += extra_bytes;
             let imported = format_10::read_into(log.folder(), &mut state.contents)?;
-            let floor = &mut state.contents.ending.floor;
+            let mut floor = state.contents.ending.floor.clone();
             // Formats 11 and 12 could keep a confirmed block above the declared one.
             if let Some(confirmed) = floor.confirmed.clone() {
-                *floor = floor.clone().raised_to(&confirmed);
+                floor = floor.raised_to(&confirmed);
             }
-            let new_chain = state.vows.anchor_after(floor);
-            let mut floor = new_chain.clone().unwrap_or_else(|| floor.clone());
-            if state.vows.has_confirmed
-                && floor.confirmed.is_none()
-                && let Some(highest) = floor.declared.clone().or(declared.cloned())
-            {
-                floor = floor.with_confirmed(&highest);
+            floor = state.vows.restore_floor(floor);
+            if let Some((base, chains_left)) = declared {
+                floor = floor.at_base(base, chains_left);
             }
-            state.contents.wait_after(declared.map(|header| header.number));
+            state.contents.wait_after(declared.map(|(base, _)| base.number));
             if log.folder().is_read_only() {
                 state.contents.ending.floor = floor;
                 return Ok(true);
-            }
-
-            if let Some(declared) = declared {
-                floor = floor.opened_at(declared);
-                // The record that could not be read may be the only one that names a confirmed block.
-                if !state.files.unread.is_empty()
-                    && floor.confirmed.is_none()
-                    && declared.is_signed()
-                {
-                    floor = floor.with_confirmed(declared);
-                }
             }
             // A new mark keeps out the version that would miss its files.
             if let Some(blocks) = imported
@@ -159,8 +144,8 @@ impl BlockLog {
                 format_10::remove(log.folder())?;
             }
             let is_saved = unless_full(state.save(Kind::Checked, &[], &floor))?;
-            if let Some(anchor) = new_chain.filter(|_| !is_saved) {
-                state.contents.ending.floor = anchor;
+            if !is_saved {
+                state.contents.ending.floor = floor;
             }
             Ok(is_saved)
         })
@@ -183,7 +168,7 @@ impl BlockLog {
     /// a sector that might say so cannot be read.
     pub(crate) fn has_confirmed(&self) -> bool {
         let state = self.state.lock();
-        state.has_confirmed() || !state.files.unread.is_empty()
+        state.contents.ending.floor.has_confirmed || !state.files.unread.is_empty()
     }
 
     pub(crate) fn notes(&self) -> ChainNotes {
@@ -463,10 +448,6 @@ fn unless_full(done: Result<()>) -> Result<bool> {
 }
 
 impl State {
-    fn has_confirmed(&self) -> bool {
-        self.vows.has_confirmed || self.contents.ending.floor.confirmed.is_some()
-    }
-
     /// Brings their file up to date. If the disk is full, the next change tries again.
     fn renew_vows(&mut self, folder: &Folder) -> Result<()> {
         let vows = self.vows.renewed(&self.contents.ending.floor, self.source_notes.as_ref());

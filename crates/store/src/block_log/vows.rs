@@ -32,20 +32,30 @@ impl Vows {
     pub(super) fn renewed(&self, floor: &Anchor, notes: Option<&SourceNotes>) -> Self {
         let has_left_another = floor.chains_left > self.chains_left();
         Self {
-            has_confirmed: self.has_confirmed || floor.confirmed.is_some(),
+            has_confirmed: self.has_confirmed || floor.has_confirmed,
             safe: notes.and_then(|notes| notes.safe),
             finalized: notes.and_then(|notes| notes.finalized),
             new_chain: if has_left_another { Some(floor.clone()) } else { self.new_chain.clone() },
         }
     }
 
-    fn chains_left(&self) -> Option<u64> {
-        self.new_chain.as_ref()?.chains_left
+    fn chains_left(&self) -> u64 {
+        self.new_chain.as_ref().map_or(0, |anchor| anchor.chains_left)
     }
 
-    /// The anchor to go by, if damage has left the block log with a `floor` from before the node's present chain.
-    pub(super) fn anchor_after(&self, floor: &Anchor) -> Option<Anchor> {
-        self.new_chain.clone().filter(|_| self.chains_left() > floor.chains_left)
+    /// The block log's last `floor`, with what damage has cost it. That may be a floor from before the node's present chain.
+    pub(super) fn restore_floor(&self, mut floor: Anchor) -> Anchor {
+        if let Some(first) = &self.new_chain {
+            if first.chains_left > floor.chains_left {
+                floor = first.clone();
+            }
+            // Format 13 put the first header of a new chain in the place of the last confirmed block, checked or not.
+            if first.is_inherited && floor.is_inherited && floor.confirmed == first.declared {
+                floor.confirmed = None;
+            }
+        }
+        floor.has_confirmed |= self.has_confirmed;
+        floor
     }
 
     /// Those in the file, or none if it is missing or damaged.

@@ -23,11 +23,18 @@ pub(crate) struct Note {
     pub is_returning: bool,
     /// The base at that end.
     pub base: Option<TrustedHeader>,
+    /// How many chains the node had left when it declared that base, if any.
+    pub chains_left: Option<u64>,
 }
 
 impl Note {
     pub(crate) fn new(final_end: LogPosition, base: Option<TrustedHeader>) -> Self {
-        Self { final_end: final_end.to_word().to_le_bytes(), is_returning: false, base }
+        Self {
+            final_end: final_end.to_word().to_le_bytes(),
+            is_returning: false,
+            base,
+            chains_left: None,
+        }
     }
 
     /// Where the last final commit ends.

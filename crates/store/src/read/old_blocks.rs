@@ -11,6 +11,7 @@ use larkspur_chain::{BlockRef, Header, TrustedHeader, ancestors};
 use parking_lot::RwLock;
 
 use super::reader::Published;
+use crate::header_log::HEADER_FILE_BYTES;
 use crate::shared::Shared;
 use crate::{OpenBlock, SavedBlock};
 
@@ -55,6 +56,21 @@ impl OldBlocks {
         ancestors(newest, count, |block| {
             in_memory(block).or_else(|| logged.as_mut()?.get(block.number))
         })
+    }
+
+    /// Whether the header log says that the block of `header` has led from its parent's state to its root here.
+    pub fn has_checked(&self, header: &Header) -> bool {
+        let logged = self.shared.upgrade().and_then(|it| it.headers.cursor().logged(header.number));
+        logged.is_some_and(|logged| logged.is_checked && logged.header == *header)
+    }
+
+    /// Whether the disk has room for two more files of headers, beside all that the store may grow to within its limit.
+    pub fn has_room_for_headers(&self) -> bool {
+        let Some(shared) = self.shared.upgrade() else { return false };
+        let disk_use = self.published.upgrade().and_then(|published| published.read().disk_use);
+        let growth_bytes = disk_use.map_or(0, |it| it.limit_bytes.saturating_sub(it.bytes));
+        let needed_bytes = growth_bytes.saturating_add(2 * HEADER_FILE_BYTES);
+        shared.log.folder().free_bytes().is_none_or(|free_bytes| free_bytes >= needed_bytes)
     }
 
     /// The numbers of the retained blocks that parent hashes lead to from `child`.

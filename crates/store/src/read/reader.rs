@@ -46,7 +46,7 @@ pub(super) struct Published {
     /// The local tree as it is, complete or not.
     working: View,
     sharing: Sharing,
-    disk_use: Option<DiskUse>,
+    pub(super) disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
     checked: (LogPosition, f64),
     replayed_share: Option<f64>,

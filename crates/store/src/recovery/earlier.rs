@@ -54,7 +54,7 @@ impl Reach {
         if line.is_empty()
             && let Some(base) = meta.position.base().filter(|base| base.number < goal.number)
             && !shared.blocks.blocks_up_to(base, 1)?.is_empty()
-            && shared.blocks.floor().confirmed.is_none_or(|it| it.number <= base.number)
+            && !shared.blocks.floor().may_have_confirmed_after(base.number)
             && shared.blocks.unread_sectors().is_empty()
         {
             under_heal = Some(base.hash());

@@ -181,7 +181,8 @@ impl Steps<'_> {
         // The pages that only earlier roots read have not been checked.
         UndoLog::remove_from(folder)?;
         renew_mark(log, options)?;
-        replayed.has_floor = replayed.shared.blocks.load(log, replayed.declared())?;
+        let declared = replayed.declared().map(|base| (base, replayed.chains_left));
+        replayed.has_floor = replayed.shared.blocks.load(log, declared)?;
         repair.failed_files.extend(FailedFile::of_blocks(log, &replayed.shared.blocks)?);
         // The note is about to be written over, and may be all that knows of the last header.
         if !replayed.has_floor && replayed.noted_base.is_some() {

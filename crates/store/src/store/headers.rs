@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Header, TrustedHeader, ancestors};
 
 use super::Store;
 use crate::SavedBlock;
+use crate::header_log::Logged;
 
 /// An opening writes this many headers at a time.
 const REFILLED_TOGETHER: usize = 1000;
@@ -18,7 +19,21 @@ impl Store {
         let signed =
             blocks.iter().map(|saved| &saved.signed).chain(base.iter().map(TrustedHeader::signed));
         let headers = signed.filter(|it| !it.signatures.is_empty()).map(|it| it.header);
-        self.writer.shared().headers.put(&Vec::from_iter(headers));
+        let checked = &self.writer.meta().checked;
+        let logged = |header: Header| Logged { header, is_checked: checked.ends_at(&header) };
+        self.writer.shared().headers.put_logged(headers.map(logged));
+    }
+
+    /// Notes in the header log the newest blocks that the last commit has as checked. A crash may have cost it those
+    /// notes, and a folder of an earlier format has none.
+    pub(super) fn log_checked_blocks(&self) {
+        let log = &self.writer.shared().headers;
+        let mut logged = log.cursor();
+        for (last, count) in self.writer.meta().checked.runs() {
+            let count = count.min(REFILLED_TOGETHER as u64) as usize;
+            let run = ancestors(last, count, |block| logged.get(block.number));
+            log.put_logged(run.into_iter().map(|header| Logged { header, is_checked: true }));
+        }
     }
 
     /// Adds the headers that the block log and the held roots have, and the header log lacks. A crash may have

@@ -35,8 +35,9 @@ impl Store {
             has_unmarked_writes,
         } = recovery::open(&folder, options)?;
         // A full disk must still open, to be compacted.
-        let position = &writer.meta().position;
-        writer.shared().blocks.load_for(&writer.shared().log, position.base(), position.head())?;
+        let meta = writer.meta();
+        let shared = writer.shared();
+        shared.blocks.load_for(&shared.log, meta.declared(), meta.position.head())?;
         let mut earlier = Vec::new();
         if !writer.options().read_only {
             writer.shared().proofs.measure(&folder);
@@ -100,9 +101,11 @@ impl Store {
         }
         self.heal_bytes = self.provisional.disk_bytes as usize;
         self.if_there_is_room(Self::redo_lost_writes)?;
+        self.if_there_is_room(Self::note_chain_of_head)?;
         self.hold_head();
         self.prepare_for_replay();
         self.refill_header_log();
+        self.log_checked_blocks();
         self.publish_disk_use();
         Ok(())
     }
@@ -154,7 +157,7 @@ impl Store {
         self.maintenance.settle(&mut self.writer)?;
         self.log().end_file()?;
         self.writer.undo_log().sync();
-        self.writer.shared().headers.sync();
+        self.writer.shared().headers.close();
         Ok(())
     }
 }

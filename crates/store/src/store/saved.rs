@@ -11,13 +11,15 @@ use larkspur_chain::{Header, SignedHeader, TrustedHeader};
 use super::Store;
 use crate::Result;
 use crate::block_log::{Anchor, BlockLog, SavedBlock};
+use crate::meta::Meta;
+use crate::write::{Changes, Durability};
 
-/// A block that has been confirmed to a validator, or has taken the place of such a block.
+/// A block that the store has checked, and that has been confirmed to a validator.
 #[derive(Clone, Debug)]
 pub struct Submitted {
     /// Its header, as it was trusted under the network file of that time.
     pub header: TrustedHeader,
-    /// The encoded block, or nothing if there is no room for it or the node has healed to it.
+    /// The encoded block, or nothing if there is no room for it, or if it has left the block log.
     pub block: Bytes,
 }
 
@@ -88,7 +90,13 @@ impl Store {
         self.block_log().blocks_up_to(last, count)
     }
 
-    /// What [`Self::save_submitted`] was last given, unless that has been given up.
+    /// Whether the node has ever confirmed a block to a validator, even in a chain that it has left.
+    pub fn has_confirmed(&self) -> bool {
+        self.block_log().floor().has_confirmed
+    }
+
+    /// What [`Self::save_submitted`] was last given, unless that has been given up. After damage it may be an earlier
+    /// such block, or none.
     pub fn submitted(&self) -> Result<Option<Submitted>> {
         let Some(header) = self.block_log().floor().confirmed else { return Ok(None) };
         let block = self.blocks_up_to(&header, 1)?.pop().map(|saved| saved.block);
@@ -122,16 +130,38 @@ impl Store {
             self.writer.meta().dropped.as_ref().filter(|it| !it.is_given_up(self.block_log()));
         let floor = dropped.and_then(|it| it.floor.as_ref());
         let anchor = floor.into_iter().fold(self.block_log().floor(), Anchor::raised_to);
-        self.base().iter().fold(anchor, Anchor::opened_at)
+        self.with_base(anchor)
     }
 
     /// The anchor of a store that has just got to its base.
     fn anchor_at_base(&self) -> Anchor {
-        self.base().iter().fold(self.block_log().floor(), Anchor::raised_to)
+        self.with_base(self.block_log().floor())
+    }
+
+    fn with_base(&self, anchor: Anchor) -> Anchor {
+        match self.writer.meta().declared() {
+            Some((base, chains_left)) => anchor.at_base(base, chains_left),
+            None => anchor,
+        }
+    }
+
+    /// Has the log say which chain its head is on, if an earlier format or a repair has left that out.
+    pub(super) fn note_chain_of_head(&mut self) -> Result<()> {
+        let Anchor { declared, chains_left, .. } = self.block_log().floor();
+        let meta = self.writer.meta();
+        if declared.is_some()
+            && declared == self.head()
+            && meta.chains_left.unwrap_or(0) < chains_left
+        {
+            let meta = Meta { chains_left: Some(chains_left), ..meta.clone() };
+            self.writer.apply(Changes::default(), meta, Durability::Now)?;
+        }
+        Ok(())
     }
 
     /// Gives up the anchor if that has been [allowed](Self::allow_giving_up), or if `header` is to replace it at the base.
-    pub(super) fn give_up_anchor_for(&self, header: &TrustedHeader) -> Result<()> {
+    /// Returns the [`Meta::chains_left`] of the commit that declares `header`.
+    pub(super) fn enter_chain_of(&self, header: &TrustedHeader) -> Result<Option<u64>> {
         let anchor = self.anchor();
         let is_given_up = |declared: &TrustedHeader| {
             let is_replaced = header.number <= declared.number && self.lost_base().is_none();
@@ -143,7 +173,11 @@ impl Store {
             self.block_log().save_floor(&[], &anchor)?;
             self.block_log().save_floor(&[], &anchor.given_up_for(header))?;
         }
-        Ok(())
+        // Damage may have set the store back to a chain that it has left, and a repair declares that base again.
+        if self.base().as_ref() == Some(header) && self.lost_base().is_some() {
+            return Ok(self.writer.meta().chains_left);
+        }
+        Ok(Some(self.block_log().floor().chains_left).filter(|count| *count > 0))
     }
 
     fn block_log(&self) -> &BlockLog {

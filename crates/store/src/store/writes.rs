@@ -195,7 +195,7 @@ impl Store {
         header: TrustedHeader,
     ) -> Result<Vec<DebtChange>> {
         self.writer.drop_orphans(&mut meta, &mut changes)?;
-        self.give_up_anchor_for(&header)?;
+        meta.chains_left = self.enter_chain_of(&header)?;
         let meta = meta.after(Step::Declare(header.clone()));
         let debts = self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);

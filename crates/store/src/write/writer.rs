@@ -562,6 +562,7 @@ fn note_commit(note: &mut Note, meta: &Meta, end: LogPosition) {
     // A repair that is interrupted must find the same note again.
     if !meta.position.is_provisional() && !meta.repairing {
         *note = Note::new(end, meta.position.base().cloned());
+        note.chains_left = meta.chains_left;
     }
 }
 

@@ -323,11 +323,14 @@ fn no_bad_sector_or_lost_file_makes_a_store_or_its_backup_forget_what_clients_we
             let store = Store::open_on(Arc::new(disk.clone()), dir, options).unwrap();
             let notes = store.reader().source_notes();
             assert_eq!((notes.finalized, notes.safe), (tag(2), tag(3)), "{dir}, {harm}");
-            assert!(confirmed(&store).is_some(), "{dir}, {harm}");
+            assert!(store.has_confirmed(), "{dir}, {harm}");
         }
         // The opening has made the second copy again.
         disk.block_log_files().iter().for_each(|path| disk.replace(path, None));
-        assert_eq!(confirmed(&disk.open_store(options()).unwrap()), Some(3), "{harm}");
+        let store = disk.open_store(options()).unwrap();
+        assert!(store.has_confirmed(), "{harm}");
+        assert_eq!((store.base(), store.lost_base()), (Some(chain.header(3)), None), "{harm}");
+        assert_eq!(confirmed(&store), None, "nothing says which block it was: {harm}");
     }
 }
 
@@ -347,7 +350,7 @@ fn a_crash_while_a_tag_is_saved_and_then_one_harm_costs_nothing_that_clients_wer
                 let store = disk.open_store(options()).unwrap();
                 let finalized = store.reader().source_notes().finalized.map(|it| it.number);
                 assert!(finalized >= Some(1), "change {at}, crash {way}, {harm}");
-                assert!(confirmed(&store).is_some(), "change {at}, crash {way}, {harm}");
+                assert!(store.has_confirmed(), "change {at}, crash {way}, {harm}");
             }
         }
     }
@@ -367,7 +370,7 @@ fn a_tag_whose_save_has_failed_at_any_call_is_given_only_once_it_has_two_copies(
             let is_told = finalize(&store).or_else(|_| finalize(&store)).is_ok();
             for (harm, disk) in with_one_harm(&without_unsynced(&disk)) {
                 let store = disk.open_store(options()).unwrap();
-                assert!(confirmed(&store).is_some(), "call {call}, {errno}, {harm}");
+                assert!(store.has_confirmed(), "call {call}, {errno}, {harm}");
                 // A full disk takes the floor, for which room is set aside, and not the copy.
                 let needs_tag = is_told && ![Errno::NOSPC, Errno::DQUOT].contains(&errno);
                 let has_tag = store.reader().source_notes().finalized == tag;
@@ -402,8 +405,63 @@ fn the_loss_of_the_last_log_and_of_any_of_the_block_log_brings_back_no_chain_tha
             for read_only in [true, false, false] {
                 let store = disk.open_store(Options { read_only, ..options() }).unwrap();
                 assert_eq!(store.lost_base().or(store.base()).as_ref(), Some(&new));
-                assert_eq!(store.submitted().unwrap().unwrap().header, new);
+                assert!(store.has_confirmed());
+                assert!(store.submitted().unwrap().is_none_or(|it| it.header == new));
             }
+        }
+    }
+}
+
+/// A store that has given up its block 60 for block 5 of another chain, and the block 45 of that chain.
+fn on_a_new_chain() -> (SimFs, Store, TrustedHeader) {
+    let header = |number, timestamp_ms| {
+        signed(Header { number, timestamp_ms, root: EMPTY_ROOT, ..Header::default() })
+    };
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    for header in [header(60, 0), header(5, 1)] {
+        store.declare(header).unwrap();
+        store.save_applied(&[]).unwrap();
+    }
+    (disk, store, header(45, 1))
+}
+
+#[test]
+fn the_floor_of_a_new_chain_outlasts_a_kill_before_its_save_and_any_one_harm_after_it() {
+    let (sound, mut store, last) = on_a_new_chain();
+    store.declare(last.clone()).unwrap();
+    let killed = without_unsynced(&sound);
+    store.save_applied(&[]).unwrap();
+    for (harm, disk) in with_one_harm(&sound).into_iter().chain([("a kill".into(), killed)]) {
+        for read_only in [true, false] {
+            let store = disk.open_store(Options { read_only, ..options() }).unwrap();
+            assert_eq!((store.base().as_ref(), store.lost_base()), (Some(&last), None), "{harm}");
+        }
+    }
+}
+
+#[test]
+fn the_mark_alone_keeps_the_floor_of_a_new_chain() {
+    let (sound, store, last) = on_a_new_chain();
+    drop(store);
+    sound.open_store(options()).unwrap().declare(last.clone()).unwrap();
+    let disk = without_unsynced(&sound);
+    disk.replace(&disk.files().into_iter().rfind(|it| is_log(it)).unwrap(), None);
+    disk.repair_store(options()).unwrap();
+    let store = disk.open_store(options()).unwrap();
+    assert_eq!(store.lost_base().or(store.base()), Some(last));
+}
+
+#[test]
+fn an_unreadable_sector_of_the_block_log_makes_no_follower_a_node_that_has_confirmed() {
+    let (sound, store, _) = on_a_new_chain();
+    drop(store);
+    for path in sound.block_log_files() {
+        for start in (0..sound.size(&path)).step_by(4096) {
+            let disk = sound.copy();
+            disk.make_unreadable(&path, start..sound.size(&path).min(start + 4096));
+            let store = disk.open_store(options()).unwrap();
+            assert!(!store.has_confirmed() && confirmed(&store).is_none(), "{path:?} at {start}");
         }
     }
 }
@@ -448,11 +506,8 @@ fn the_floor_and_the_blocks_of_a_chain_that_was_left_do_not_come_back() {
     let other = chain.fork(3, 3, 1);
     other.follow(&mut store, 3).unwrap();
     let store = without_unsynced(&disk).open_store(options()).unwrap();
-    assert_eq!(
-        (store.lost_base(), confirmed(&store)),
-        (None, Some(3)),
-        "it has still confirmed blocks"
-    );
+    assert_eq!((store.lost_base(), confirmed(&store)), (None, None));
+    assert!(store.has_confirmed());
     assert!(store.saved_blocks(2..).unwrap() == other.blocks(2..=3));
 }
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, Signature, SignedHeader, TrustedHeader};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{Errno, SimFs};
 use larkspur_store::{HEADER_FILE_NUMBERS, Options, SavedBlock, Store};
 use larkspur_trie::EMPTY_ROOT;
 
-use crate::crashes::{CRASHES, crashed};
+use crate::crashes::{CRASHES, crashed, without_unsynced};
 use crate::world::options;
 
 const BLOCK: &[u8] = &[1; 100];
@@ -125,19 +125,40 @@ fn a_moment_of_failed_reads_does_not_make_a_write_drop_the_rest_of_its_page() {
 }
 
 #[test]
-fn a_full_disk_costs_only_the_headers_that_did_not_fit() {
+fn headers_that_did_not_fit_on_a_full_disk_are_served_meanwhile_and_written_later() {
     let chain = chain(149);
     let (disk, store) = with_saved(&chain[..50]);
     disk.set_full(true);
     store.reader().save_headers(&chain[50..100]);
+    assert_eq!(read(&store, &chain[99]), chain[..100]);
     disk.set_full(false);
     store.reader().save_headers(&chain[100..]);
-    assert_eq!(
-        [49, 149].map(|last| numbers(&read(&store, &chain[last]))),
-        [Some(0..=49), Some(100..=149)]
-    );
-    store.reader().save_headers(&chain[50..100]);
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
     assert_eq!(read(&store, &chain[149]), chain);
+}
+
+#[test]
+fn the_failure_of_any_call_costs_the_header_log_no_header() {
+    let chain = chain(120);
+    for call in 0..12 {
+        let (disk, store) = with_saved(&chain[..40]);
+        disk.fail_after(call, Errno::IO);
+        chain[40..].chunks(20).for_each(|headers| store.reader().save_headers(headers));
+        let store = without_unsynced(&disk).open_store(options()).unwrap();
+        assert_eq!(numbers(&read(&store, &chain[120])), Some(0..=120), "call {call}");
+    }
+}
+
+#[test]
+fn an_unreadable_page_is_written_over_once_all_its_headers_have_come_again() {
+    let chain = chain(199);
+    let (disk, store) = with_saved(&chain);
+    disk.flip_bit(&file(0), 5_000);
+    disk.fail_reads(0..u64::MAX);
+    store.reader().save_headers(&chain[50..100]);
+    disk.fail_reads(0..0);
+    let store = without_unsynced(&disk).open_store(options()).unwrap();
+    assert_eq!(read(&store, &chain[199]), chain);
 }
 
 #[test]

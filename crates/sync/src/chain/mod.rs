@@ -24,7 +24,7 @@ mod witnesses;
 
 use std::time::Duration;
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use larkspur_chain::{
     Equivocation, Header, Relation, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
     Verdict,
@@ -93,6 +93,8 @@ pub(crate) struct Chain {
     has_confirmed: bool,
     /// Whether the next heal may cross a gap in the links.
     is_crossing: bool,
+    /// The hash of an anchor that the network file does not vouch for, once a trusted header has conflicted with it.
+    bypassed_anchor: Option<B256>,
     /// The blocks that the store needs next: the one after its base, and the next to roll forward
     /// with.
     resumed_blocks: Vec<NextBlock>,
@@ -140,6 +142,7 @@ impl Chain {
             confirmed: None,
             has_confirmed: false,
             is_crossing: false,
+            bypassed_anchor: None,
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
             unlinked_blocks: Vec::new(),
@@ -300,9 +303,7 @@ impl Chain {
 
     /// Takes in a header that a peer, a validator or the root source offers as new.
     pub(crate) fn insert(&mut self, header: TrustedHeader) {
-        if !self.is_early_rival(&header) {
-            self.insert_header(header, Source::News);
-        }
+        self.insert_header(header, Source::News);
     }
 
     /// Takes in a header that we asked for or have applied, and its block unless that is empty.
@@ -326,6 +327,9 @@ impl Chain {
 
     /// Returns whether the header is trusted, and may be in the chain.
     fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
+        if self.is_early_rival(&header) {
+            return false;
+        }
         let unix_ms = self.known.unix_ms;
         self.on_heard(&header);
         let is_sound = !header.is_signed() || self.admit(&header);

@@ -6,7 +6,8 @@
 //! | unlinked | has the headers between fetched, and waits |
 //! | in conflict with the anchor | [halts](super::proofs) |
 //!
-//! The one exception: a node that has never confirmed a block crosses a gap that no peer fills, as a joiner does.
+//! The one exception: a node that has never confirmed a block, and has a network file from after its trust had expired,
+//! crosses a gap that no peer fills, as a joiner does. No peer need keep headers for that long.
 
 use std::borrow::Cow;
 
@@ -46,14 +47,19 @@ impl Chain {
         upper.parent_ref().is_some_and(|parent| self.is_link_unfillable(lower, parent))
     }
 
-    /// Whether a node that has confirmed nothing can reach a fresh header only over a gap that no peer fills.
+    /// Whether the node is the one exception, and need not wait at a gap after `anchor`.
+    fn may_begin_anew(&self, anchor: &TrustedHeader) -> bool {
+        !self.has_confirmed && self.known.validators.had_expired_before_file(anchor)
+    }
+
+    /// Whether such a node can reach a fresh header only over a gap that no peer fills.
     fn may_cross_from(&self, anchor: &TrustedHeader) -> bool {
         let unix_ms = self.known.unix_ms;
         let is_linked_and_fresh = |header: &TrustedHeader| {
             self.freshness.admits(header, unix_ms)
                 && self.known.relate_to_anchor(header) == Some(Relation::Descendant)
         };
-        !self.has_confirmed
+        self.may_begin_anew(anchor)
             && self.unfillable_head(anchor).is_some()
             && !self.headers().window().any(is_linked_and_fresh)
     }
@@ -67,12 +73,14 @@ impl Chain {
         })
     }
 
-    /// The anchor, if only a person can get the node further: the network file rules that block out, or the node has
-    /// confirmed blocks and no peer links it to the fresh head.
+    /// The anchor, if only a person or another peer can get the node further: the network file or its chain leaves that block
+    /// out, or no peer links the block to the fresh head.
     pub(crate) fn unlinked_anchor(&self) -> Option<BlockRef> {
         let anchor = self.known.anchor()?;
-        let waits_at_a_gap = self.has_confirmed && self.unfillable_head(anchor).is_some();
-        (waits_at_a_gap || self.known.is_ruled_out(anchor)).then(|| anchor.block_ref())
+        let waits_at_a_gap = !self.may_begin_anew(anchor) && self.unfillable_head(anchor).is_some();
+        let is_bypassed = self.bypassed_anchor == Some(anchor.hash());
+        (waits_at_a_gap || is_bypassed || self.known.is_ruled_out(anchor))
+            .then(|| anchor.block_ref())
     }
 
     /// The header that a block of this `number` must lead to: the anchor if damage has set the store back below that,

@@ -70,7 +70,7 @@ impl Chain {
         }
         self.restore_lost_blocks(next_blocks);
         self.resume_hearing(resume.notes.highest.filter(|_| !is_given_up));
-        self.has_confirmed = resume.submitted.is_some();
+        self.has_confirmed = resume.has_confirmed;
         // Who is trusted today has no say in what was confirmed.
         if let Some(Submitted { header, block }) = resume.submitted.clone()
             && !self.known.is_released(&header)
@@ -140,8 +140,8 @@ impl Chain {
         self.confirmed = Some((header, block));
     }
 
-    /// Whether `header` is that of the newest such block. A header that was saved without its block
-    /// does not count: it may only have taken the place of a confirmed one.
+    /// Whether `header` is that of the newest such block. A header that was saved without its block does not count,
+    /// since formats before 14 could save any header so.
     pub(crate) fn is_last_confirmed(&self, header: &TrustedHeader) -> bool {
         let last = self.confirmed.as_ref().filter(|(_, block)| !block.is_empty());
         last.is_some_and(|(last, _)| last.hash() == header.hash())

@@ -3,6 +3,7 @@
 //! A header that conflicts with the node's anchor *halts* the node, unless it is only a rival: it has the parent of one
 //! of the node's own blocks, has no signed child, and neither of the two is a handover. A halted node keeps its blocks,
 //! and reads and confirms nothing until a person has chosen. The proof is saved with the history of validators.
+//! Only an anchor that the network file vouches for makes a proof. With any other the node waits as `unlinked`.
 //!
 //! A proof that stops this node's reads is shown to every peer, whenever that connects, and a proof
 //! that a peer shows counts however old its headers are. A header that is dated in the future is not trusted as one yet.
@@ -42,16 +43,24 @@ impl Chain {
     /// Halts if the trusted `header` shows a second chain. The history of validators finds the rivals of handovers.
     pub(crate) fn check_against_anchor(&mut self, header: &TrustedHeader) {
         let Some(anchor) = self.known.anchor().cloned() else { return };
+        if self.is_halted()
+            || self.is_from_future(header)
+            || self.known.relate_to_anchor(header) != Some(Relation::Conflict)
+        {
+            return;
+        }
+        // Others may have signed that anchor, under another network file. It proves nothing against our validators.
+        if !self.own_headers().any(|own| own == anchor) {
+            self.bypassed_anchor = Some(anchor.hash());
+            // The header is not kept, and without its link the whole gap would be fetched again for its child.
+            self.note_links(&[**header]);
+            return;
+        }
         let is_second_chain =
             |parent| self.known.relate_to(parent, &anchor, anchor.hash()) == Relation::Conflict;
-        // A peer would take a header that its network file rules out for a lie.
-        if !self.is_halted()
-            && !self.known.is_ruled_out(&anchor)
-            && !self.is_from_future(header)
-            && self.known.relate_to_anchor(header) == Some(Relation::Conflict)
-            && (header.number > anchor.number
-                || header.is_handover()
-                || header.parent_ref().is_some_and(is_second_chain))
+        if header.number > anchor.number
+            || header.is_handover()
+            || header.parent_ref().is_some_and(is_second_chain)
         {
             let proof = Equivocation { first: anchor, second: header.clone() };
             self.known.validators.record_two_chains(proof.clone());

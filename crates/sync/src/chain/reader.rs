@@ -317,6 +317,12 @@ impl ChainReader {
         validators.verify(saved.signed, unix_ms).ok()
     }
 
+    /// See [`OldBlocks::has_checked`]. This reads the disk.
+    pub(crate) fn has_checked(&self, header: &Header) -> bool {
+        let stored = self.snapshot.read().stored.clone();
+        stored.has_checked(header)
+    }
+
     /// The highest number that the store has been at, if it may have applied the block of `header` on the way.
     pub fn passed(&self, header: &Header) -> Option<u64> {
         let known = self.snapshot.read();

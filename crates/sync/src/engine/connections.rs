@@ -126,8 +126,9 @@ impl Engine {
         let requests = &self.requests;
         let context = Context { chain, peers, requests, now, unix_ms: self.clock.unix_ms() };
         let is_catching_up = || chain.head_age() <= quiet && syncer.is_catching_up(context);
-        let needs_peers =
-            (!complete || (is_behind && !self.writer_load.is_the_limit())) && !is_catching_up();
+        let needs_peers = chain.unlinked_anchor().is_some()
+            || ((!complete || (is_behind && !self.writer_load.is_the_limit()))
+                && !is_catching_up());
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
             self.actions.push(Action::NeedPeers(needs_peers));
         }

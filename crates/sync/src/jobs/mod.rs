@@ -14,6 +14,7 @@ mod waiting;
 mod write;
 
 pub(crate) use self::backlog::{Backlog, Usage};
+pub(crate) use self::header_log::Walked;
 pub use self::header_log::{HeaderLogJob, LoggedHeaders};
 pub(crate) use self::heal::HealReply;
 pub(crate) use self::outbox::Outbox;

@@ -105,6 +105,8 @@ pub struct Submission {
     chunk_list: Option<TrustedChunkList>,
     /// The saved header that has its number, if that is another.
     own_header: Option<TrustedHeader>,
+    /// Whether the header log says that the store has checked this very block.
+    was_checked: bool,
     /// What the witnesses are asked, once its turn has come.
     question: Option<Question>,
     answer: SyncSender<Result<(), Rejection>>,
@@ -125,7 +127,15 @@ impl Submission {
         }
         let (answer, receiver) = sync_channel(1);
         Ok((
-            Self { header, block, chunk_list: None, own_header: None, question: None, answer },
+            Self {
+                header,
+                block,
+                chunk_list: None,
+                own_header: None,
+                was_checked: false,
+                question: None,
+                answer,
+            },
             receiver,
         ))
     }
@@ -135,16 +145,20 @@ impl Submission {
         Self { chunk_list: Some(list), ..self }
     }
 
-    /// The same with the header that it conflicts with, which after a restart may be only on the disk. This reads it.
+    /// The same with the header that it conflicts with, and with whether it was checked before. This reads the disk.
     pub fn with_own_header(self, chain: &ChainReader) -> Self {
-        Self { own_header: chain.saved_in_place_of(&self.header), ..self }
+        let was_checked = chain.has_checked(&self.header);
+        Self { own_header: chain.saved_in_place_of(&self.header), was_checked, ..self }
     }
 
     /// Has the headers fetched that link its block to the base, if the store has once applied a block of this number.
     /// Returns whether they may yet come.
     fn awaits_link(&self, target: &Target<'_>, chain: &Chain) -> bool {
         let base = target.base.block_ref();
-        let Some(last) = target.checked.last_with(self.header.number) else { return false };
+        let logged = self.was_checked.then(|| self.header.block_ref());
+        let Some(last) = logged.or(target.checked.last_with(self.header.number)) else {
+            return false;
+        };
         let mut may_come = false;
         for block in [self.header.block_ref(), last] {
             chain.want_link(block, base);
@@ -239,7 +253,7 @@ impl Submission {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             _ if number <= base.number && !target.has_base => Rejection::NoState,
-            _ if target.has_checked(header, chain) => return Some(Ok(())),
+            _ if target.has_checked(self, chain) => return Some(Ok(())),
             _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
             _ if !chain.is_by_successors(header, parent?) || chain.would_distrust(header) => {
@@ -296,12 +310,14 @@ impl<'a> Target<'a> {
         })
     }
 
-    /// Whether the block of `header` is in the base's chain, and is known to lead from its parent. Block 0 has none.
-    fn has_checked(&self, header: &TrustedHeader, chain: &Chain) -> bool {
+    /// Whether the submitted block is in the base's chain, and is known to lead from its parent. Block 0 has none.
+    fn has_checked(&self, submission: &Submission, chain: &Chain) -> bool {
+        let header = &submission.header;
         let hash_at = |number| chain.hash_at(number, self.base);
         // The block log is a second witness, after damage or an upgrade from format 10.
         hash_at(header.number) == Some(header.hash())
             && (header.number == 0
+                || submission.was_checked
                 || self.checked.contains(header.number, hash_at)
                 || chain.is_last_confirmed(header))
     }

@@ -8,7 +8,7 @@ use larkspur_sync::{PeerId, Reputation};
 use larkspur_wire::{Encoding, MAX_ANCESTORS, Request, Response};
 
 use crate::chain::Chain;
-use crate::joiner::{Exchange, Joiner, TURN};
+use crate::joiner::{Exchange, Joiner, TURN, options};
 
 /// A node at block 1 that has no peer, and a chain that has gone on by `gap` blocks.
 fn away_for(gap: u64) -> (Joiner, Chain) {
@@ -89,23 +89,62 @@ fn a_gap_takes_one_round_trip_for_each_ten_thousand_headers_which_are_then_serve
     assert_eq!(served(&joiner, &chain, chain.head()), 25_001);
 }
 
-#[test]
-fn a_joiner_asks_for_no_header_and_keeps_those_from_its_join_on() {
+/// A node that has just joined a chain of so many blocks, beside two peers.
+fn joined_after(blocks: u64) -> (Joiner, Chain) {
     let mut chain = Chain::new();
-    chain.add_empty_blocks(500);
+    chain.add_empty_blocks(blocks - 1);
     chain.change_every(2);
     let mut joiner = Joiner::new(&chain, Encoding::Packed);
-    joiner.finish(&chain);
-    chain.offers_blocks = true;
-    for step in 2..5 {
-        chain.change_every(step);
-        joiner.finish(&chain);
-    }
-    assert!(!joiner.answered.iter().any(is_for_headers));
+    joiner.run(&chain, |it| !is_for_headers(it), |it| it.store().head().is_some());
+    (joiner, chain)
+}
+
+#[test]
+fn a_join_waits_for_no_header_and_the_node_then_fetches_the_past_at_a_bounded_rate() {
+    let (mut joiner, chain) = joined_after(5_500);
+    let began = joiner.now;
+    joiner.run(&chain, |_| true, |it| served(it, &chain, chain.head()) == 5_500);
+    assert!(joiner.now >= began + Duration::from_secs(4));
+    joiner.run_for(&chain, Duration::from_secs(100), |_| true);
+    let asked = Vec::from_iter(joiner.answered.iter().filter(|it| is_for_headers(it)));
+    assert!(asked.len() <= 6 && [0, 1].iter().all(|peer| asked.iter().any(|it| it.peer == *peer)));
+
     [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
     joiner.crash();
     joiner.turn(&chain, |_| true);
-    assert_eq!(served(&joiner, &chain, chain.head()), 4);
+    assert_eq!(served(&joiner, &chain, chain.head()), 5_500);
+}
+
+#[test]
+fn the_past_is_fetched_beside_peers_that_keep_silent_lack_it_or_lie() {
+    let (mut joiner, chain) = joined_after(2_500);
+    (2..4).for_each(|peer| joiner.connect(peer));
+    let send = |exchange: &mut Exchange| {
+        let Response::Ancestors(run) = &mut exchange.response else { return true };
+        match exchange.peer {
+            1 => run.clear(),
+            2 => run[0].timestamp_ms += 1,
+            _ => {}
+        }
+        exchange.peer != 0
+    };
+    joiner.run(&chain, send, |it| served(it, &chain, chain.head()) == 2_500);
+    let liars = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
+    assert_eq!(BTreeSet::from_iter(liars.map(|(peer, _)| *peer)), [2].into());
+}
+
+#[test]
+fn a_hole_that_damage_has_made_in_the_header_log_is_found_and_filled() {
+    let (mut joiner, chain) = joined_after(4_000);
+    joiner.run(&chain, |_| true, |it| served(it, &chain, chain.head()) == 4_000);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    joiner.restart(|disk| {
+        disk.flip_bit("/state/headers.00000000".as_ref(), 5_000);
+        disk.open_store(options()).unwrap()
+    });
+    joiner.run_for(&chain, Duration::from_secs(1), |it| !is_for_headers(it));
+    assert_eq!(served(&joiner, &chain, chain.head()), 3_901);
+    joiner.run(&chain, |_| true, |it| served(it, &chain, chain.head()) == 4_000);
 }
 
 #[test]
@@ -167,7 +206,8 @@ fn thirty_peers_that_stall_refuse_or_trickle_cost_at_most_two_seconds_beside_one
 }
 
 #[test]
-fn a_node_that_has_confirmed_nothing_gets_past_peers_that_trickle_headers_and_keep_reconnecting() {
+fn peers_that_trickle_headers_and_keep_reconnecting_leave_a_node_unlinked_until_an_honest_one_comes()
+ {
     let (mut joiner, chain) = away_for(30_000);
     joiner.connect(0);
     let began = joiner.now;
@@ -180,16 +220,13 @@ fn a_node_that_has_confirmed_nothing_gets_past_peers_that_trickle_headers_and_ke
             true
         });
         joiner.disconnect(peer);
-        if joiner.store().head().as_ref() == Some(chain.head()) {
+        if joiner.engine.report().unlinked_anchor.is_some() {
             break;
         }
         assert!(joiner.now < began + Duration::from_secs(20));
     }
-    // It gives up asking, too.
-    joiner.run_for(&chain, Duration::from_secs(20), |it| !is_for_headers(it));
-    joiner.withheld.clear();
-    joiner.run_for(&chain, Duration::from_secs(60), |it| !is_for_headers(it));
-    assert!(joiner.withheld.is_empty());
+    assert!(joiner.needs_peers && joiner.store().head().as_ref() == Some(&chain.headers[1]));
+    joiner.finish(&chain);
 }
 
 #[test]

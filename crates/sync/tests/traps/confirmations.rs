@@ -3,7 +3,7 @@
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, Header};
 use larkspur_store::{Options, Sender};
-use larkspur_sync::Rejection;
+use larkspur_sync::{Event, Rejection, Submission};
 use larkspur_wire::Encoding;
 
 use crate::blocks::{follow, left_behind, left_behind_without_slack, submit_real};
@@ -55,6 +55,30 @@ fn blocks_that_it_has_checked_succeed_again_after_a_restart_and_after_a_heal() {
     joiner.finish(&chain);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::Passed(4)));
+}
+
+#[test]
+fn a_confirmed_block_succeeds_again_after_any_number_of_heals() {
+    let (mut joiner, mut chain) = left_behind();
+    (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    for heal in 0..12 {
+        chain.change_every(50 + heal);
+        chain.change_every(70 + heal);
+        joiner.connect(0);
+        joiner.finish(&chain);
+        joiner.disconnect(0);
+        joiner.crash();
+        chain.change_every(90 + heal);
+        submit_real(&mut joiner, &chain, chain.headers.len() - 1).unwrap();
+    }
+    let passed = Rejection::Passed(chain.head().number);
+    for (number, expected) in [(1, Ok(())), (4, Ok(())), (6, Err(passed)), (7, Ok(()))] {
+        let (submission, answer) =
+            Submission::new(chain.headers[number].clone(), chain.blocks[number].clone()).unwrap();
+        joiner.handle(Event::Submitted(submission.with_own_header(joiner.engine.chain())));
+        joiner.turn(&chain, |_| true);
+        assert_eq!(answer.try_recv().unwrap(), expected, "block {number}");
+    }
 }
 
 #[test]

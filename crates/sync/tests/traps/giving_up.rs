@@ -1,15 +1,20 @@
 //! `--give-up-block` gives up the blocks that it names, and no other.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use larkspur_wire::Gossip;
+use larkspur_chain::Block;
+use larkspur_store::{NextBlock, SavedBlock};
+use larkspur_sync::{Rejection, RollForward};
+use larkspur_wire::{Gossip, Response};
 
 use crate::blocks::{hand_over_headers, left_behind, submit_real};
-use crate::floor::{assert_keeps, meet_peer_at};
+use crate::chain::Chain;
+use crate::floor::{assert_keeps, date, meet_peer_at};
 use crate::going_back::{
     LATER_MS, assert_halts_at, at_block, connect_at_head, sign_a_second_chain,
 };
-use crate::joiner::{Joiner, options};
+use crate::joiner::{Exchange, Joiner, TURN, options};
 use crate::losses::{log_files, lose_saved_block, lose_the_block_log, lose_the_end_of_the_log};
 
 #[test]
@@ -33,7 +38,7 @@ fn a_flag_that_was_left_in_a_unit_gives_up_no_block_of_the_new_chain_when_the_bl
             }
             disk.open_store(options()).unwrap()
         });
-        assert_eq!(joiner.store().lost_base(), (!has_vows).then_some(last));
+        assert_eq!(joiner.store().lost_base(), None);
         meet_peer_at(&mut joiner, &mut chain, 1);
         assert_keeps(&joiner, &chain.headers[3]);
         meet_peer_at(&mut joiner, &mut chain, 5);
@@ -107,4 +112,91 @@ fn a_confirming_node_beside_released_peers_keeps_its_block_until_it_gets_the_lin
         }
         joiner.run(&chain, |_| true, |it| it.synced_at().as_ref() == Some(chain.head()));
     }
+}
+
+#[test]
+fn a_block_that_the_node_has_healed_to_after_giving_one_up_is_not_confirmed_after_a_restart() {
+    let (mut joiner, mut chain) = at_block(4, true);
+    let last = chain.head().clone();
+    sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+    joiner.give_up(&last);
+    meet_peer_at(&mut joiner, &mut chain, 6);
+    let own = (chain.headers[6].clone(), chain.blocks[6].clone());
+    joiner.store().save_applied(&[SavedBlock::of(&own)]).unwrap();
+    joiner.crash();
+    assert_eq!(submit_real(&mut joiner, &chain, 6), Err(Rejection::Passed(6)));
+}
+
+#[test]
+fn a_node_that_gives_up_its_block_reads_at_once_although_both_headers_of_its_proof_are_fresh() {
+    let (mut joiner, mut chain) = at_block(4, true);
+    let last = chain.head().clone();
+    let now_ms = joiner.unix_ms;
+    sign_a_second_chain(&mut joiner, &mut chain, now_ms + 1);
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[5].signed().clone()]));
+    joiner.turn(&chain, |_| true);
+    assert!(joiner.is_halted() && joiner.engine.chain().validators().conflict().is_some());
+    joiner.give_up(&last);
+    meet_peer_at(&mut joiner, &mut chain, 6);
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[6]));
+}
+
+/// How often the node is sent block `number` in two seconds.
+fn times_fetched(joiner: &mut Joiner, chain: &Chain, number: u64) -> usize {
+    joiner.answered.clear();
+    joiner.run_for(chain, Duration::from_secs(2), |_| true);
+    let has_block = |exchange: &&Exchange| match &exchange.response {
+        Response::Blocks(blocks) => {
+            blocks.iter().any(|(signed, block)| signed.header.number == number && !block.is_empty())
+        }
+        _ => false,
+    };
+    joiner.answered.iter().filter(has_block).count()
+}
+
+fn offer_blocks(joiner: &mut Joiner, chain: &Chain, roots: Option<RangeInclusive<u64>>) {
+    let blocks = Some(1..=chain.head().number);
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots, blocks, state_bytes: None });
+}
+
+#[test]
+#[should_panic = "a block is fetched again"]
+fn known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash() {
+    let (mut joiner, mut chain) = at_block(4, true);
+    let last = chain.head().clone();
+    sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
+    chain.offers_blocks = true;
+    joiner.config.roll_forward = RollForward::Always;
+    joiner.give_up(&last);
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        store.roll_forward(&[Block::default()], NextBlock { number: 7, epoch: 0 }).unwrap();
+        let saved =
+            |at: usize| SavedBlock::of(&(chain.headers[at].clone(), chain.blocks[at].clone()));
+        store.reader().save_blocks(&[7, 8, 9].map(saved)).unwrap();
+        store
+    });
+    offer_blocks(&mut joiner, &chain, Some(12..=12));
+    let fetched = times_fetched(&mut joiner, &chain, 7);
+    assert!(fetched <= 1, "it is worse: {fetched} times");
+    assert_eq!(fetched, 0, "a block is fetched again");
+}
+
+#[test]
+#[should_panic = "a block is fetched again"]
+fn known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once() {
+    let (mut joiner, mut chain) = at_block(2, true);
+    let own = chain.headers[2].clone();
+    date(&mut chain, &[0, 1, LATER_MS, LATER_MS]);
+    joiner.unix_ms = LATER_MS / 2;
+    chain.offers_blocks = true;
+    offer_blocks(&mut joiner, &chain, None);
+    let fetched = times_fetched(&mut joiner, &chain, 3);
+    assert_keeps(&joiner, &own);
+    let turns = Duration::from_secs(2).div_duration_f64(TURN) as usize;
+    assert!(fetched <= turns, "it is worse: {fetched} times in {turns} round trips");
+    assert!(fetched <= 1, "a block is fetched again");
 }

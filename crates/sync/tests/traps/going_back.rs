@@ -1,8 +1,9 @@
 //! Validators who begin again from an old disk. A node that is further on may have the only copy of what they had confirmed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::{Header, SignedHeader, TrustedHeader, address_of};
+use larkspur_chain::{Epoch, Header, Network, SignedHeader, TrustedHeader, address_of};
 use larkspur_sync::{CatchUp, Rejection};
 use larkspur_wire::{Gossip, Request, Response};
 
@@ -176,7 +177,7 @@ fn the_operator_gives_up_the_block_that_is_named_and_no_other() {
     let second = chain.headers[3].clone();
     assert_eq!(joiner.synced_at().as_ref(), Some(&second));
     // A small disk must not cost it its root any more than before.
-    assert!(joiner.store().submitted().unwrap().is_some());
+    assert!(joiner.store().has_confirmed());
 
     // The word stays in its settings while the validators go back again.
     joiner.crash_with_its_history();
@@ -202,7 +203,7 @@ pub(crate) fn connect_at_head(joiner: &mut Joiner, chain: &Chain) {
 }
 
 #[test]
-fn only_a_node_that_has_confirmed_nothing_crosses_a_gap_that_no_peer_fills() {
+fn a_node_waits_at_a_gap_that_no_peer_fills_and_looks_for_other_peers() {
     let is_silent = |it: &mut Exchange| !matches!(it.request, Request::GetAncestors { .. });
     for has_confirmed in [false, true] {
         for send in [without_links, is_silent] {
@@ -211,12 +212,33 @@ fn only_a_node_that_has_confirmed_nothing_crosses_a_gap_that_no_peer_fills() {
             joiner.run_for(&chain, Duration::from_secs(1), send);
             assert_keeps(&joiner, &chain.headers[1]);
             joiner.run_for(&chain, Duration::from_secs(15), send);
-            let waits_at = has_confirmed.then(|| chain.headers[1].block_ref());
-            assert_eq!(joiner.engine.report().unlinked_anchor, waits_at);
-            assert_keeps(&joiner, &chain.headers[if has_confirmed { 1 } else { 4 }]);
+            assert_eq!(joiner.engine.report().unlinked_anchor, Some(chain.headers[1].block_ref()));
+            assert_keeps(&joiner, &chain.headers[1]);
+            assert!(joiner.needs_peers);
             joiner.connect(0);
             joiner.finish(&chain);
         }
+    }
+}
+
+#[test]
+fn only_a_follower_whose_trust_had_expired_before_its_new_network_file_crosses_a_gap() {
+    for (has_confirmed, period_ms, crosses) in
+        [(false, LATER_MS / 2, true), (true, LATER_MS / 2, false), (false, LATER_MS * 2, false)]
+    {
+        let (mut joiner, mut chain) = at_block(1, has_confirmed);
+        (joiner.unix_ms, chain.unix_ms) = (LATER_MS, LATER_MS);
+        chain.change_every(5);
+        joiner.config.network = Arc::new(Network {
+            trust_period: Some(Duration::from_millis(period_ms)),
+            epoch: Some(Epoch { timestamp_ms: LATER_MS, ..chain.network.epoch() }),
+            ..chain.network.clone()
+        });
+        joiner.crash();
+        connect_at_head(&mut joiner, &chain);
+        joiner.run_for(&chain, Duration::from_secs(15), without_links);
+        assert_keeps(&joiner, &chain.headers[if crosses { 5 } else { 1 }]);
+        assert_eq!(joiner.engine.report().unlinked_anchor.is_some(), !crosses);
     }
 }
 

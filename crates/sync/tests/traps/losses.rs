@@ -90,18 +90,19 @@ pub(crate) fn lose_the_end_of_the_log(joiner: &mut Joiner, kept: &[PathBuf]) {
     });
 }
 
-/// After the loss of `mark` and of all files of the log but those `kept`, it knows that it has confirmed block
-/// `confirmed`, and has been at block `highest`.
+/// After the loss of `mark` and of all files of the log but those `kept`, it knows that it has confirmed blocks,
+/// which was the last `confirmed` one of its chain, and that it has been at block `highest`.
 fn assert_does_not_go_back(
     joiner: &mut Joiner,
     chain: &mut Chain,
     kept: &[PathBuf],
-    (confirmed, highest): (u64, u64),
+    (confirmed, highest): (Option<u64>, u64),
 ) {
     (0..2).for_each(|peer| joiner.disconnect(peer));
     lose_the_end_of_the_log(joiner, kept);
     assert_eq!(joiner.store().lost_base().map(|lost| lost.number), Some(highest));
-    assert_eq!(joiner.store().submitted().unwrap().map(|it| it.header.number), Some(confirmed));
+    assert_eq!(joiner.store().submitted().unwrap().map(|it| it.header.number), confirmed);
+    assert!(joiner.store().has_confirmed());
     meet_peer_at(joiner, chain, 0);
     assert!(joiner.synced_at().is_none_or(|synced| synced.number >= highest));
 }
@@ -123,7 +124,7 @@ fn a_block_that_was_confirmed_when_the_node_had_passed_it_is_not_forgotten_with_
             joiner.run(&chain, |_| true, |joiner| joiner.store().is_healing_over_base());
         }
         assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-        assert_does_not_go_back(&mut joiner, &mut chain, &kept, (1, 2));
+        assert_does_not_go_back(&mut joiner, &mut chain, &kept, (Some(1), 2));
     }
 }
 
@@ -142,7 +143,7 @@ fn a_block_that_was_confirmed_on_a_disk_with_no_room_for_it_is_not_forgotten_wit
     joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + room));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.disk.set_capacity(None);
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (1, 1));
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (Some(1), 1));
 }
 
 #[test]
@@ -152,7 +153,7 @@ fn the_last_of_several_lost_blocks_is_not_forgotten_when_the_first_is_submitted_
     let kept = log_files(&joiner.disk);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     (1..=2).for_each(|number| lose_saved_block(&joiner, &chain.headers[number]));
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (3, 3));
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (Some(3), 3));
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     assert_eq!(joiner.store().lost_base().map(|it| it.number), Some(3));
 
@@ -188,14 +189,14 @@ fn past_a_loser(confirmed: usize) -> (Joiner, Chain, Vec<PathBuf>) {
 #[test]
 fn a_confirmed_block_is_not_forgotten_when_a_later_one_loses_to_another_of_its_number() {
     let (mut joiner, mut chain, kept) = past_a_loser(1);
-    // The winner has taken the place of the confirmed block in the record.
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
+    // The floor is the winner, which descends from the confirmed block.
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (None, 2));
 }
 
 #[test]
 fn a_confirmed_number_is_not_forgotten_when_its_block_loses_to_another() {
     let (mut joiner, mut chain, kept) = past_a_loser(2);
-    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
+    assert_does_not_go_back(&mut joiner, &mut chain, &kept, (None, 2));
 }
 
 #[test]
@@ -231,11 +232,13 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
             joiner.disk = disk.copy();
             joiner.disk.cut_power(survives, &mut StdRng::seed_from_u64(0));
             joiner.crash();
-            let saved = joiner.store().submitted().unwrap().map(|it| it.header);
             let base = joiner.store().base().unwrap();
-            assert!(saved.is_some(), "nothing is saved at call {call}");
-            assert!(saved.as_ref() == Some(&winner) || base == loser, "at call {call}");
-            if saved.as_ref() != Some(&winner) || base == winner {
+            let floor = joiner.store().lost_base().unwrap_or(base.clone());
+            let confirmed = joiner.store().submitted().unwrap().map(|it| it.header);
+            assert!(joiner.store().has_confirmed(), "at call {call}");
+            assert!(floor == winner || (floor == loser && base == loser), "at call {call}");
+            assert_eq!(confirmed, (floor == loser).then(|| loser.clone()), "at call {call}");
+            if floor == loser || base == winner {
                 continue;
             }
             was_between = true;
@@ -245,11 +248,11 @@ fn a_crash_at_any_call_while_a_confirmed_block_loses_leaves_a_record_of_its_numb
             assert_eq!(joiner.synced_at(), None);
             meet_peer_at(&mut joiner, &mut chain, 2);
             assert_eq!(joiner.synced_at().as_ref(), Some(&winner));
-            assert_eq!(joiner.store().submitted().unwrap().unwrap().header, winner);
+            assert_eq!(joiner.store().lost_base(), None);
             joiner.disconnect(5);
 
             joiner.disk = between;
-            assert_does_not_go_back(&mut joiner, &mut chain, &kept, (2, 2));
+            assert_does_not_go_back(&mut joiner, &mut chain, &kept, (None, 2));
             joiner.disconnect(5);
         }
     }
@@ -268,15 +271,20 @@ fn a_full_disk_keeps_the_record_of_a_loser_until_there_is_room_for_the_winner() 
         for disk in disks {
             disk.set_capacity(None);
             disk.cut_power(Survives::All, &mut StdRng::seed_from_u64(0));
-            let saved = disk.open_store(options()).unwrap().submitted().unwrap();
-            assert!(saved.is_some(), "nothing is saved");
+            let store = disk.open_store(options()).unwrap();
+            let has_loser =
+                store.submitted().unwrap().is_some_and(|it| it.header == chain.headers[2]);
+            assert!(
+                store.has_confirmed() && (has_loser || store.lost_base().as_ref() == Some(&winner))
+            );
         }
         assert!(matches!(declared, Err(larkspur_store::Error::Full)), "{declared:?}");
         disk.set_capacity(None);
         drop(store);
         let mut store = disk.open_store(options()).unwrap();
         store.declare(winner.clone()).unwrap();
-        assert_eq!(store.submitted().unwrap().unwrap().header, winner);
+        assert!(store.has_confirmed() && store.submitted().unwrap().is_none());
+        assert_eq!((store.base().as_ref(), store.lost_base()), (Some(&winner), None));
         store
     });
 }
@@ -293,7 +301,7 @@ fn a_saved_winner_keeps_its_block_when_the_store_leaves_the_loser_again() {
         store.declare(winner.header.clone()).unwrap();
         store
     });
-    assert_eq!(joiner.store().submitted().unwrap().unwrap().block, winner.block);
+    assert_eq!(joiner.store().blocks_up_to(&winner.header, 1).unwrap()[0].block, winner.block);
 }
 
 #[test]

@@ -7,12 +7,14 @@ use larkspur_chain::{
     Block, Epoch, Header, Network, SecretKey, SignedHeader, TrustedHeader, ValidatorHistory,
     address_of,
 };
-use larkspur_sync::Reputation;
-use larkspur_wire::Gossip;
+use larkspur_store::NextBlock;
+use larkspur_sync::{Reputation, RollForward};
+use larkspur_trie::Tree;
+use larkspur_wire::{Encoding, Gossip};
 
 use crate::blocks::{in_small_heal, left_behind, submit, submit_real};
 use crate::chain::Chain;
-use crate::floor::meet_peer_at;
+use crate::floor::{date, meet_peer_at};
 use crate::joiner::{Joiner, options};
 use crate::losses::{log_files, lose_saved_block, lose_the_end_of_the_log};
 use crate::lost_blocks::blocks_sent;
@@ -57,6 +59,37 @@ fn a_block_that_a_restart_gave_up_is_never_read_however_far_the_new_chain_has_co
     hear(&mut joiner, &chain, &second);
     chain.window = 4..=4;
     joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&second));
+}
+
+#[test]
+fn a_restart_file_gives_up_no_block_that_was_made_after_the_restart_and_accuses_nobody() {
+    for (is_renewed, shown) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let (mut joiner, mut chain) = left_behind();
+        let mut rehearsal = restarted_at(&chain, 0);
+        date(&mut chain, &[500; 4]);
+        joiner.unix_ms = 1_000;
+        submit_real(&mut joiner, &chain, 1).unwrap();
+        if is_renewed {
+            rehearsal.epoch = Some(Epoch { timestamp_ms: 1_000, ..rehearsal.epoch() });
+        }
+        start_under(&mut joiner, &rehearsal);
+        joiner.connect_quietly(5);
+        let mut head = chain.headers[0].clone();
+        for _ in 0..shown {
+            head = sign(&rehearsal, rehearsal.child(&head, 1_000, chain.headers[4].root, &[]));
+        }
+        hear(&mut joiner, &chain, &head);
+        chain.window = 4..=4;
+        joiner.run_for(&chain, Duration::from_secs(20), |_| true);
+        assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+        assert_eq!(joiner.engine.report().unlinked_anchor, Some(chain.headers[1].block_ref()));
+        assert!(!joiner.is_halted() && joiner.engine.chain().equivocations().count() == 0);
+
+        joiner.give_up(&chain.headers[1]);
+        joiner.connect_quietly(5);
+        hear(&mut joiner, &chain, &head);
+        joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&head));
+    }
 }
 
 #[test]
@@ -116,6 +149,28 @@ fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announce
         assert_eq!(joiner.store().lost_base(), None);
         assert!(!joiner.has_judged(Reputation::Liar));
     }
+}
+
+#[test]
+fn a_download_goes_on_to_a_restarted_chain_that_stands_still_below_the_blocks_that_it_applied() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 0);
+    let network = restarted_at(&chain, 0);
+    let first = sign(&network, network.child(&chain.headers[0], 0, chain.head().root, &[]));
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    joiner.unix_ms = 1_000;
+    joiner.config.network = Arc::new(network);
+    joiner.config.roll_forward = RollForward::Always;
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        store.roll_forward(&[Block::default()], NextBlock { number: 9, epoch: 0 }).unwrap();
+        store
+    });
+    joiner.connect_quietly(5);
+    hear(&mut joiner, &chain, &first);
+    chain.window = 0..=0;
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&first));
 }
 
 #[test]
@@ -227,6 +282,11 @@ fn a_rehearsal_that_goes_on_after_the_real_restart_counts_for_nothing() {
 
     let first = sign(&network, network.child(&chain.headers[0], 2_000, chain.headers[4].root, &[]));
     hear(&mut joiner, &chain, &first);
+    // Its blocks were made after the real file was, so only the operator gives them up.
+    assert_eq!(joiner.engine.report().unlinked_anchor, Some(last.block_ref()));
+    joiner.give_up(&last);
+    joiner.connect_quietly(5);
+    hear(&mut joiner, &chain, &first);
     chain.window = 4..=4;
     joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&first));
     assert!(!joiner.has_judged(Reputation::Liar));
@@ -287,8 +347,10 @@ fn so_does_damage_that_brings_back_one_with_more_handovers_and_later_dates() {
 }
 
 fn restart_the_network_and_lose_the_new_chain(mut joiner: Joiner, mut chain: Chain) {
-    let (network, kept) = (restarted_at(&chain, 0), log_files(&joiner.disk));
-    let given_up = joiner.store().base();
+    let (given_up, kept) = (joiner.store().base(), log_files(&joiner.disk));
+    let restart_ms = given_up.as_ref().unwrap().timestamp_ms;
+    let validators = vec![address_of(&new_key())];
+    let network = chain.network.clone().restarted(&chain.headers[0], validators, restart_ms);
     chain.headers.pop();
     for number in 1..=3 {
         let (root, block) = (chain.headers[number].root, &chain.blocks[number]);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
+use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader, Verdict};
 use larkspur_simfs::SimFs;
 use larkspur_store::Error;
 
@@ -80,6 +80,9 @@ impl Operator {
         if let Some(proof) = known.validators().equivocation().filter(|it| !is_of_handovers(it)) {
             return self.give_up_block(proof, process, env);
         }
+        if is_unlinked_on_a_second_chain(process, env.chain) {
+            return Ok(self.name_own_block(process, env));
+        }
         let (Some(period), Some(slack)) = (trust.network().trust_period, trust.save_interval())
         else {
             return Ok(false);
@@ -113,7 +116,7 @@ impl Operator {
         Ok(true)
     }
 
-    /// Names one of the node's own blocks as given up, once its store is open. Only a second chain is a reason to halt.
+    /// Answers a halt. Only a second chain is a reason for one.
     fn give_up_block(
         &mut self,
         proof @ Equivocation { first, second }: &Equivocation,
@@ -128,9 +131,14 @@ impl Operator {
         promise(4, are_conflicting(proof, chain) && is_second_chain, || {
             format!("it halts on {} and {}", name(first), name(second))
         })?;
+        Ok(self.name_own_block(process, env))
+    }
+
+    /// Names one of the node's own blocks as given up, once its store is open. Returns whether it has.
+    fn name_own_block(&mut self, process: &Process, env: &mut Env<'_>) -> bool {
         // A saved proof stands until the engine has compared the store's blocks with those that are given up.
         let is_settled = !process.has_writes() && !process.is_opening_unheard();
-        let Some(store) = process.store().filter(|_| is_settled) else { return Ok(false) };
+        let Some(store) = process.store().filter(|_| is_settled) else { return false };
         // As the manual says, the base under a lost block is named only if the node halts again.
         let own = [store.lost_base(), store.base()];
         let own = Vec::from_iter(own.iter().flatten().map(TrustedHeader::hash));
@@ -138,8 +146,20 @@ impl Operator {
         let next = own.into_iter().find(|hash| !self.given_up.contains(hash));
         self.given_up.extend(next);
         env.time.count("blocks given up after a halt", 1);
-        Ok(true)
+        true
     }
+}
+
+/// Whether the node says `unlinked` of a block that really is not in the chain, and that cannot halt it, since its
+/// network file does not vouch for that block.
+fn is_unlinked_on_a_second_chain(process: &Process, chain: &Chain) -> bool {
+    let Some(store) = process.store() else { return false };
+    let Some(anchor) = process.engine().report().unlinked_anchor else { return false };
+    let validators = process.engine().chain().validators();
+    let mut own = [store.lost_base(), store.base()].into_iter().flatten();
+    own.find(|own| own.block_ref() == anchor).is_some_and(|own| {
+        validators.verdict(&own) != Verdict::Vouched && !chain.leads_to(&own, chain.head())
+    })
 }
 
 /// Whether two headers are a reason to halt. Two of the chain's own never are.

@@ -268,7 +268,8 @@ impl Watch {
 }
 
 /// Promise 3: its floor is replaced only by a header that descends from it. The one exception is a node that has
-/// confirmed nothing, lacks the headers between, and has had no honest server with those.
+/// confirmed nothing, was away for a trust period, lacks the headers between,
+/// and has had no honest server with those.
 fn descends(
     floor: &TrustedHeader,
     next: &TrustedHeader,
@@ -281,7 +282,11 @@ fn descends(
         matches!(answer, Response::Ancestors(run) if run.len() as u64 >= next.number - floor.number)
     };
     let has_crossed_a_gap = || {
+        let trusted_ms = it.known.validators().epoch().timestamp_ms;
+        let has_expired =
+            |period: Duration| trusted_ms >= floor.timestamp_ms + period.as_millis() as u64;
         !it.has_confirmed
+            && env.chain.network.trust_period.is_some_and(has_expired)
             && next.number > floor.number
             && it.known.hash_at(floor.number, next).is_none()
             && !(it.has_honest_server && are_links_served())

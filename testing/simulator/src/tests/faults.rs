@@ -101,23 +101,3 @@ fn blocks_do_not_keep_a_damaged_store_ahead_of_the_peer_that_can_heal_it() {
 fn saved_blocks_of_the_new_chain_outlast_a_restart_beside_a_base_that_is_given_up() {
     simulate(Setup::draw(2_240, &[]), false).unwrap();
 }
-
-/// Fails if `seed` fetches a block again after a stop. Of four draws of its network at most two may fail, and only in that way.
-fn assert_no_block_is_fetched_again(seed: u64) {
-    let failures = failures(&[seed], 4, 0);
-    let is_known = |why: &String| why.contains("promise 3: a stop has cost block");
-    assert!(failures.len() <= 2 && failures.iter().all(is_known), "it is worse: {failures:#?}");
-    assert!(failures.is_empty(), "a block is fetched again");
-}
-
-#[test]
-#[should_panic = "a block is fetched again"]
-fn known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash() {
-    assert_no_block_is_fetched_again(840_010_837);
-}
-
-#[test]
-#[should_panic = "a block is fetched again"]
-fn known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once() {
-    assert_no_block_is_fetched_again(840_010_875);
-}

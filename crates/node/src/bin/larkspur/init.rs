@@ -43,6 +43,12 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         "--timestamp-ms is {} from now, and a network cannot begin in the future",
         units::time(ahead)
     );
+    ensure!(
+        network.genesis.is_some() || network.epoch.is_none(),
+        "{} has an [epoch] table and no [genesis] table. A new chain begins in epoch 0, so also remove \
+         [epoch] and `handovers`",
+        args.network.display()
+    );
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);

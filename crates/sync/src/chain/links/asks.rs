@@ -13,7 +13,7 @@ use larkspur_wire::{Encoding, MAX_ANCESTORS, PeerId, Raw, Request, Response};
 use crate::peers::{PATIENCE, Peer, Peers};
 
 /// These requests are numbered from here, apart from all others.
-const FIRST_ID: u64 = 1 << 52;
+pub(super) const FIRST_ID: u64 = 1 << 52;
 
 /// Other peers are asked too if a reply has not come in this time.
 pub(super) const HEDGE_AFTER: Duration = Duration::from_millis(250);
@@ -91,6 +91,10 @@ struct Ask {
 impl Asks {
     pub(super) fn on_lark_3(&mut self, peer: PeerId) {
         self.by_hash.insert(peer);
+    }
+
+    pub(super) fn lark_3_peers(&self) -> impl Iterator<Item = PeerId> + Clone {
+        self.by_hash.iter().copied()
     }
 
     pub(super) fn remove_peer(&mut self, peer: PeerId) {

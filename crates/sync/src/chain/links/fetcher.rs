@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use larkspur_chain::{BlockRef, Header, Relation, TrustedHeader};
 use larkspur_store::HEADER_FILE_NUMBERS;
-use larkspur_wire::{MAX_ANCESTORS, PeerId, Raw};
+use larkspur_wire::{PeerId, Raw};
 use parking_lot::Mutex;
 
 use super::asks::{Asks, FalseHeaders, Gap};
+use super::filling::Filling;
 use super::lines::dense_from;
 use super::logging::Logging;
 use super::wants::Wants;
@@ -27,10 +28,11 @@ pub(crate) struct LinkFetcher {
     wants: Mutex<Wants>,
     asks: Asks,
     logging: Logging,
+    filling: Filling,
     /// The gaps that the log and all peers lacked at the last step.
     lacked: Vec<Gap>,
-    /// A block from which the log should reach the base, and may not. Nothing waits for that.
-    unlogged_from: Option<BlockRef>,
+    /// The oldest root that was held at the opening, until it is linked to the base. Nothing waits for that.
+    oldest_held: Option<BlockRef>,
     /// The last base, which outlasts an opening of the store.
     base: Option<TrustedHeader>,
 }
@@ -93,11 +95,18 @@ impl Chain {
         });
         gaps.dedup();
 
-        let LinkFetcher { asks, logging, lacked, .. } = &mut self.links;
+        let may_fill = may_ask && self.review_filling(config, now);
+
+        let LinkFetcher { asks, logging, filling, lacked, .. } = &mut self.links;
         asks.review(&gaps, peers, now);
+        filling.review_ask(peers, now);
         let mut actions = Vec::new();
-        if is_open && let Some(job) = logging.take_job(&gaps, now) {
+        let walk = filling.due_read(now).filter(|_| may_fill);
+        if is_open && let Some(job) = logging.take_job(&gaps, walk, now) {
             actions.push(Action::Run(Job::HeaderLog(job)));
+        }
+        if may_fill && let Some((peer, raw)) = filling.ask(asks.lark_3_peers(), peers, now) {
+            actions.push(Action::Send(peer, raw));
         }
         for gap in gaps.iter().filter(|gap| may_ask && !logging.may_soon_fill(**gap, now)) {
             let requests = asks.ask(*gap, peers, now).into_iter();
@@ -110,13 +119,33 @@ impl Chain {
         actions
     }
 
+    /// Returns whether the log may be [filled](super::filling) now. A node that is catching up has more urgent work.
+    fn review_filling(&mut self, config: &Config, now: Duration) -> bool {
+        let Some(base) = self.base().filter(|it| it.is_signed() && !self.is_abandoned(it)).cloned()
+        else {
+            return false;
+        };
+        let is_behind = !self.freshness.admits(&base, self.known.unix_ms)
+            && self.headers().newest().is_some_and(|newest| newest.number > base.number);
+        let oldest_ms = self.oldest_needed_ms(&base, config).unwrap_or(0);
+        self.links.filling.review(base.block_ref(), oldest_ms, now);
+        !is_behind
+    }
+
+    /// The time at which the trust period before `base` began, if the network has one.
+    fn oldest_needed_ms(&self, base: &Header, config: &Config) -> Option<u64> {
+        let period_ms = u64::try_from(config.network.trust_period?.as_millis()).unwrap_or(u64::MAX);
+        Some(base.timestamp_ms.min(self.known.unix_ms).saturating_sub(period_ms))
+    }
+
     /// Takes in the newest headers of the log of a store that has just been opened.
     pub(in crate::chain) fn resume_links(&mut self, resume: &Resume) {
         self.links.logging.on_opened();
+        self.links.filling.start_over();
         if let Some(base) = resume.held.position.base().filter(|base| base.is_signed()) {
             self.add_links(&resume.logged_headers, base.block_ref());
             let oldest_held = resume.oldest_held.as_ref().map(TrustedHeader::block_ref);
-            self.links.unlogged_from = self.links.unlogged_from.or(oldest_held);
+            self.links.oldest_held = self.links.oldest_held.or(oldest_held);
         }
     }
 
@@ -171,39 +200,34 @@ impl Chain {
             self.links.logging.save([*base].into_iter());
         }
         let Some(left) = left else { return };
-        let unlogged_from = match self.relate(left.block_ref(), base.block_ref()) {
-            Relation::Ancestor | Relation::Same | Relation::Descendant => None,
-            Relation::Unlinked(_) if left.number < base.number => Some(left.block_ref()),
-            // The network has been restarted from an earlier block, and the log has the chain that was given up.
-            _ if left.handover != base.handover => {
-                let number = left.number.min(base.number).saturating_sub(MAX_ANCESTORS as u64);
-                Some(BlockRef { number, ..left.block_ref() })
-            }
-            _ => None,
-        };
-        self.links.unlogged_from =
-            [self.links.unlogged_from, unlogged_from].into_iter().flatten().min();
-        if let Some(period) = config.network.trust_period
+        if self.relate(left.block_ref(), base.block_ref()) != Relation::Ancestor {
+            self.links.filling.start_over();
+        } else if first_with_block > left.number + 1 {
+            self.links.filling.add(base.block_ref(), left.number);
+        }
+        if let Some(oldest_ms) = self.oldest_needed_ms(&base, config)
             && left.number / HEADER_FILE_NUMBERS < base.number / HEADER_FILE_NUMBERS
         {
-            let period_ms = u64::try_from(period.as_millis()).unwrap_or(u64::MAX);
-            let newest_ms = base.timestamp_ms.min(self.known.unix_ms);
-            self.links.logging.expire(newest_ms.saturating_sub(period_ms), base.block_ref());
+            self.links.logging.expire(oldest_ms, base.block_ref());
         }
     }
 
-    /// Wants the links that the log lacks below the base, until no peer has them.
+    /// Wants the links between the held roots, until no peer has them.
     fn want_own_links(&mut self) {
-        let Some((from, base)) = self.links.unlogged_from.zip(self.base()) else { return };
+        let Some((from, base)) = self.links.oldest_held.zip(self.base()) else { return };
         let base = base.block_ref();
         if self.gap(from, base).is_none() || self.is_link_unfillable(from, base) {
-            self.links.unlogged_from = None;
+            self.links.oldest_held = None;
         } else {
             self.want_link(from, base);
         }
     }
 
-    pub(crate) fn on_logged_headers(&mut self, LoggedHeaders(read): LoggedHeaders) {
+    pub(crate) fn on_logged_headers(&mut self, logged: LoggedHeaders, now: Duration) {
+        let LoggedHeaders { read, walked } = logged;
+        if let Some(walked) = walked {
+            self.links.filling.on_read(&walked, now);
+        }
         let lacked = read.as_ref().filter(|(_, run)| run.is_empty()).map(|(block, _)| *block);
         self.links.logging.on_done(lacked);
         if let Some((newest, run)) = read {
@@ -221,7 +245,7 @@ impl Chain {
 
     /// Whether the reply of `peer` with this `id` is for [`Self::on_links`].
     pub(crate) fn awaits_links(&self, peer: PeerId, id: u64) -> bool {
-        self.links.asks.awaits(peer, id)
+        self.links.asks.awaits(peer, id) || self.links.filling.awaits(peer, id)
     }
 
     pub(crate) fn on_links(
@@ -231,6 +255,11 @@ impl Chain {
         raw: &Raw,
         now: Duration,
     ) -> Result<(), FalseHeaders> {
+        if self.links.filling.awaits(peer, id) {
+            let run = self.links.filling.on_reply(raw, now)?;
+            self.links.logging.save(run.into_iter());
+            return Ok(());
+        }
         let Some((newest, run)) = self.links.asks.on_reply(peer, id, raw, now)? else {
             return Ok(());
         };

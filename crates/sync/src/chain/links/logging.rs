@@ -82,16 +82,24 @@ impl Logging {
         !self.lacks(gap.top) && self.running_since.is_some_and(|since| now < since + HEDGE_AFTER)
     }
 
-    /// The job that is due, given the `gaps` to fill.
-    pub(super) fn take_job(&mut self, gaps: &[Gap], now: Duration) -> Option<HeaderLogJob> {
+    /// The job that is due, given the `gaps` to fill and the next step of the `walk` that looks for holes.
+    pub(super) fn take_job(
+        &mut self,
+        gaps: &[Gap],
+        walk: Option<(BlockRef, usize)>,
+        now: Duration,
+    ) -> Option<HeaderLogJob> {
         let unread = gaps.iter().find(|gap| !self.lacks(gap.top));
-        let is_due = unread.is_some() || !self.next.save.is_empty() || self.next.expire.is_some();
+        let is_due = unread.is_some()
+            || walk.is_some()
+            || !self.next.save.is_empty()
+            || self.next.expire.is_some();
         if !is_due || self.running_since.is_some() {
             return None;
         }
         self.running_since = Some(now);
         let read = unread.map(|gap| (gap.top, gap.count(MAX_ANCESTORS)));
-        Some(HeaderLogJob { read, ..std::mem::take(&mut self.next) })
+        Some(HeaderLogJob { read, walk, ..std::mem::take(&mut self.next) })
     }
 
     /// Notes that the job is done, and which header it has not found.

@@ -6,6 +6,7 @@
 
 mod asks;
 mod fetcher;
+mod filling;
 mod lines;
 mod logging;
 mod skips;

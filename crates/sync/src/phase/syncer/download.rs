@@ -29,6 +29,11 @@ impl Syncer {
         let fresh_head = chain.headers().fresh_head(context.unix_ms).map_or(0, |head| head.number);
         // A chain that has gone back leaves no floor. One at its head would move with every root.
         let left_tip = Some(self.follower.left_tip()).filter(|tip| *tip <= fresh_head).unwrap_or(0);
+        // A later epoch with a lower number shows that a restart of the network has given up the applied blocks.
+        let next = self.held.position.progress().next_block.zip(chain.headers().newest());
+        let is_given_up =
+            next.is_some_and(|(next, head)| head.epoch > next.epoch && head.number < next.number);
+        let rolled_to = if is_given_up { 0 } else { self.roller.applied_to() };
         let is_starting = complete && self.snap.pivot().is_none();
         let ahead = if is_starting { self.follower.patience().least_pivot(context) } else { 0 };
         let past_debts = self.pivot_past_debts(chain);
@@ -36,7 +41,7 @@ impl Syncer {
         let inputs = PivotInputs {
             pivot: if self.snap.is_by_hash() { self.voted } else { self.snap.pivot() },
             lowest: lowest.max(ahead),
-            rolled_to: self.roller.applied_to().max(left_tip),
+            rolled_to: rolled_to.max(left_tip),
             healed_from: self.follower.tip().filter(|_| self.has_healed),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),

@@ -1,5 +1,7 @@
 //! Two headers for one number halt a node if either is a handover.
 
+use larkspur_wire::{Request, Response};
+
 use super::*;
 
 /// Block 2 as a handover to the same validator.
@@ -47,6 +49,25 @@ fn a_rival_handover_from_the_future_halts_the_node_only_once_its_date_has_come()
     hear_of(&mut joiner, &chain, &early);
     assert!(joiner.is_halted());
     assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[3]));
+}
+
+#[test]
+fn a_rival_handover_from_the_future_halts_nothing_when_it_is_fetched_for_its_child() {
+    let (mut joiner, chain) = with_a_trust_period();
+    (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    let early = handover_at(1_900_000, &chain);
+    let child = SignedHeader::sign(early.child(1_900_001, early.root, &[]), &[chain.validator]);
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![child]));
+    let mut fetches = 0;
+    joiner.run_for(&chain, Duration::from_secs(2), |exchange| {
+        if matches!(exchange.request, Request::GetHandovers { .. }) {
+            exchange.response = Response::Handovers(vec![early.signed().clone()]);
+            fetches += 1;
+        }
+        true
+    });
+    assert_eq!((fetches, joiner.is_halted()), (1, false));
 }
 
 #[test]
