@@ -12,7 +12,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, Relation, TrustedChunkList, TrustedHeader};
 use larkspur_store::CheckedBlocks;
 
-use crate::chain::{CatchUp, Chain, ChainReader, Question};
+use crate::chain::{Barred, Chain, ChainReader, Question};
 use crate::config::ANSWER_WAIT;
 use crate::held::Held;
 use crate::jobs::{Change, Role};
@@ -183,15 +183,20 @@ impl Submission {
         let is_shown = chain.is_shown(&self.header);
         let has_answer = chain.has_answer(&question, may_wait);
         let is_new = self.header.number > chain.floor() && !chain.is_shown_by_peers(&self.header);
-        match chain.catch_up() {
+        match chain.may_confirm() {
             _ if is_shown && target.has_base && is_new && !has_answer => unheard,
             _ if is_shown => Vote::Write,
-            CatchUp::CaughtUp | CatchUp::NotHeard if has_answer => Vote::Write,
-            CatchUp::Behind(_) if may_wait && chain.is_fetching_links() => Vote::Ask,
+            Ok(()) | Err(Barred::NotHeard(_)) if has_answer => Vote::Write,
+            Ok(()) => unheard,
+            Err(Barred::Behind(..) | Barred::SetBack(_))
+                if may_wait && chain.is_fetching_links() =>
+            {
+                Vote::Ask
+            }
             // After a large heal the block is not confirmed, and counts only if it leads to that heal's root.
-            CatchUp::NotHeard | CatchUp::Behind(_) if !target.has_base => Vote::Write,
-            CatchUp::CaughtUp | CatchUp::NotHeard => unheard,
-            CatchUp::Behind(number) => {
+            Err(_) if !target.has_base => Vote::Write,
+            Err(Barred::NotHeard(_)) => unheard,
+            Err(Barred::Behind(_, number) | Barred::SetBack(number)) => {
                 let may_hear_soon = is_coming
                     || chain.expects_an_answer(&question)
                     || chain.unheard_for().is_some_and(|waited| waited < ANSWER_WAIT);
@@ -200,6 +205,11 @@ impl Submission {
                 } else {
                     Vote::Refuse(Rejection::Behind(number))
                 }
+            }
+            Err(Barred::Halted) => Vote::Refuse(Rejection::Halted),
+            Err(Barred::Untrusted) => Vote::Refuse(Rejection::OutOfOffice),
+            Err(Barred::NoState | Barred::NotVouched(_) | Barred::Stale | Barred::Healing(_)) => {
+                Vote::Refuse(Rejection::NoState)
             }
         }
     }
