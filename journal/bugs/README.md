@@ -64,6 +64,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [After a large heal, a block that leaves out what the heal wrote is confirmed](blocks/block-confirmed-after-a-large-heal.md)
 - [A wrong block was confirmed for a root that a heal had brought](blocks/block-confirmed-for-a-heals-work.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](blocks/block-confirmed-over-pieces.md)
+- [A wrong replay that deleted a large tree cost all held roots](blocks/wrong-replay-with-a-deletion.md)
 - [One node refused a block that another confirmed](blocks/block-without-its-code.md)
 - [A repeated round without a key made another block if the parent's clock was ahead](blocks/repeated-round-makes-another-block.md)
 - [A handover on a network without a trust period jammed the key](blocks/handover-jams-the-key.md)

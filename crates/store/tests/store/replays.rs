@@ -266,6 +266,26 @@ fn reopen_if_needed(store: Store, disk: &SimFs, options: &Options) -> Store {
     disk.open_store(options.clone()).unwrap()
 }
 
+#[test]
+fn a_wrong_replay_that_destroys_more_pages_than_an_undo_record_names_costs_no_held_root() {
+    let disk = SimFs::cold();
+    let options = Options { page_bytes: 400, file_bytes: 1 << 20, ..Options::default() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    commit(&mut store, [change(GIANT, (0..100_000).map(key), &[1; 32])]);
+    store.close().unwrap();
+    let mut store = disk.open_store(options.clone()).unwrap();
+    (0..4).for_each(|number| commit(&mut store, [change(key(number), [], &[])]));
+    let held = store.reader().held();
+    assert!(held.len() >= 5);
+
+    let accounts = vec![AccountChange { key: GIANT, ..AccountChange::default() }];
+    let deletion = Block { accounts, codes: Vec::new() }.encode();
+    let wrong = vec![(next_header(&store, key(0)), deletion)];
+    assert!(matches!(replay(&mut store, &wrong).0, Applied::WrongRoot));
+    assert!(store.must_reopen());
+    assert_eq!(reopen_if_needed(store, &disk, &options).reader().held(), held);
+}
+
 /// Replays wrong blocks on a disk with so much room. Returns whether that had to be rolled back.
 fn assert_wrong_replay_costs_nothing(
     options: Options,

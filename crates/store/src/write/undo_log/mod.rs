@@ -178,7 +178,14 @@ impl UndoLog {
             return;
         }
 
-        let Some(undoing) = Undoing::of(index, changes, start) else { return self.clear() };
+        // A missing record makes the earlier ones useless, unless its write is on trial and is rolled back.
+        let is_on_trial = commit.meta.position.is_on_trial();
+        let Some(undoing) = Undoing::of(index, changes, start) else {
+            if !is_on_trial {
+                self.clear();
+            }
+            return;
+        };
         let left = head.filter(|head| commit.meta.position.head() != Some(head));
         let viewed = self.pivot_view.filter(|(_, version)| *version == index.version());
         let summary = Summary {
@@ -192,12 +199,17 @@ impl UndoLog {
         let mut records = Records::default();
         records.push(RecordKind::Undo, |out| undoing.put(&summary, out));
         let bytes = records.len() as u64 + u64::from(HEADER_BYTES);
+        if is_on_trial && self.bytes() + log_bytes + bytes > self.limit_bytes {
+            return;
+        }
         if self.make_way_for(log_bytes + bytes)
             && let Err(error) = self.write(records, index.version() + 1)
         {
             tracing::debug!("the roots that are held now would not outlast a restart: {error}");
             self.head = None;
-            self.clear();
+            if !is_on_trial {
+                self.clear();
+            }
         }
     }
 
