@@ -25,7 +25,7 @@ demo: setup
 ## test: every test; those with namespaces or volumes need root, and otherwise say so
 test: build-tests
 	@scripts/need jq xz-utils
-	@[ "$$(id -u)" != 0 ] || scripts/need e2fsprogs iproute2 mount nftables strace
+	@[ "$$(id -u)" != 0 ] || scripts/need bindfs e2fsprogs iproute2 mount nftables strace
 	scripts/test all
 	cargo test $(ALL) --doc
 	target/release/examples/ledger

@@ -138,6 +138,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A slow volume, shared among blocks, answers and compaction](a-slow-volume-shared-with-answers.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)
 - [Parity mends a bad sector below recovery](parity.md)
+- [Parity without a weak spot](parity-without-a-weak-spot.md)
 - [One sequence for all damage](one-recovery.md)
 - [Checks read the device, and write back what only the cache has](reading-the-device.md)
 - [Damaged nodes mend each other by comparing their copies](mending-each-other.md)

@@ -1,5 +1,7 @@
 # A store that damage has set back deletes nothing
 
+Overturned in part: a store [takes records back under a root source too](bugs/damage/outage-under-a-root-source.md), and [a FUSE share's locks can be tested](bugs/damage/share-without-locks.md).
+
 ## The problem
 
 A lone validator was restored from its backup. Reads of the newest file of its log then failed for 20 s. What was left was a whole earlier root, so the store counted as

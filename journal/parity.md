@@ -1,5 +1,7 @@
 # Parity mends a bad sector below recovery
 
+[Parity without a weak spot](parity-without-a-weak-spot.md) has since replaced the layout of an entry, the rule for a full disk, and the matching sector.
+
 ## The problem
 
 The store has one copy of each leaf. A script zeroed 4 KiB in the oldest file of a lone validator: the node lost its root, and so did its backup, which shared that file.

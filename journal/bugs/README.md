@@ -359,6 +359,16 @@ Crashes, bit rot and lost files in the store.
 - [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
 - [A bad sector in the padding of `validators.rlp` failed `backup`](damage/validators-padding-fails-backup.md)
 - [One bad sector in a live page costs the root](damage/bad-sector-in-a-live-page.md)
+- [One bad run of 8 KiB cost a lone validator its state](damage/run-over-file-and-parity.md)
+- [A first sector with another file's header cost the state](damage/misplaced-first-sector.md)
+- [A block was confirmed without parity on a full disk](damage/block-without-parity.md)
+- [An unreadable last sector was never written back](damage/last-sector-stays-bad.md)
+- [A command could not mend a file whose name had gone](damage/command-loses-parity.md)
+- [A new `index` lost its parity to the scrub](damage/scrub-takes-the-new-parity.md)
+- [`init` deleted the block log of a store that had lost its log](damage/init-deletes-a-block-log.md)
+- [An outage of the disk cost the root under a root source](damage/outage-under-a-root-source.md)
+- [Two machines could write to one folder on a share without locks](damage/share-without-locks.md)
+- [Rot in the block log and the undo log lay unseen](damage/side-logs-are-not-scrubbed.md)
 - [`verify`, `backup` and the scrub checked the kernel's cache](damage/checks-read-the-cache.md)
 - [Damage to the end of a heal cost the root under it](damage/end-of-a-heal.md)
 - [A start on a full disk skipped the saved blocks for good](damage/full-disk-skips-saved-blocks.md)

@@ -10,7 +10,8 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use larkspur_store::{
-    FileSystem, Lock, Options, OsFileSystem, Store, is_store_file, is_store_folder,
+    FileSystem, LocalLocks, Lock, Options, OsFileSystem, Store, ensure_locks_are_shared,
+    is_store_file, is_store_folder, is_unused_store,
 };
 use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
@@ -18,7 +19,7 @@ use tracing::warn;
 
 use crate::durable::draft_of;
 use crate::supervisor::MARKERS;
-use crate::{machine, two_copies};
+use crate::two_copies;
 
 /// What comes before the address in the name of the file by which a running node is found.
 pub(crate) const ADDRESS_PREFIX: &str = "http@";
@@ -36,11 +37,8 @@ pub enum DataDirError {
     #[error("{0} is locked: another node or command is using it")]
     Locked(PathBuf),
     /// The folder is on a share, and a lock on it would keep out no other machine.
-    #[error(
-        "{0} is on a share that is mounted with `{1}`, so a node on another machine could damage the \
-         store; mount the share without that option, or use a local disk"
-    )]
-    LocalLocks(PathBuf, &'static str),
+    #[error("cannot use {0}: {1}")]
+    LocalLocks(PathBuf, LocalLocks),
     /// Something has a name that a node needs.
     #[error("{0} was not made by Larkspur, which needs that name; move it, or use another folder")]
     InTheWay(PathBuf),
@@ -106,7 +104,7 @@ impl DataDir {
     }
 
     /// See [`LastRun`](crate::LastRun).
-    pub(crate) fn last_run(&self) -> PathBuf {
+    pub fn last_run(&self) -> PathBuf {
         self.0.join("vote.larkspur-lock")
     }
 
@@ -140,12 +138,12 @@ impl DataDir {
         self.take_lock(false)
     }
 
-    /// The [lock](Self::lock) for a node. A share that keeps locks to one machine is refused, though it may hold a backup.
+    /// The [lock](Self::lock) for a node, or for a command that makes a node's store. A share that keeps locks to one machine
+    /// is refused, though it may hold a backup.
     pub fn lock_for_node(&self) -> Result<Lock, DataDirError> {
-        match machine::local_locks_option(&self.state()) {
-            Some(option) => Err(DataDirError::LocalLocks(self.state(), option)),
-            None => self.lock(),
-        }
+        let state = self.state();
+        ensure_locks_are_shared(&state).map_err(|why| DataDirError::LocalLocks(state, why))?;
+        self.lock()
     }
 
     /// Whether a node holds the file that names its address. That shows a node on another machine even if it is of an
@@ -235,7 +233,7 @@ impl DataDir {
     /// Removes the store if it is not in use and nothing was ever put in it, as after a start with the
     /// wrong network file. Returns whether it did.
     pub(crate) fn discard_empty_state(&self) -> bool {
-        if !self.has_only_store_files() {
+        if !self.has_only_store_files() || !is_unused_store(&self.state()) {
             return false;
         }
         let options = Options { read_only: true, ..Options::default() };

@@ -1,8 +1,7 @@
-//! What this process may use: memory, processor time, file descriptors and locks.
+//! What this process may use: memory, processor time and file descriptors.
 //!
 //! A container's limits are those of its control group, of version 1 or 2, and of the groups above that.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -119,27 +118,6 @@ fn control_groups(controller: &str) -> Vec<PathBuf> {
     folders
 }
 
-/// The option of the mount at `path` that hides this machine's locks from the other machines of a share, if it has one.
-pub(crate) fn local_locks_option(path: &Path) -> Option<&'static str> {
-    let existing = std::path::absolute(path).ok()?.ancestors().find_map(|it| it.metadata().ok())?;
-    local_locks_option_in(&fs::read("/proc/self/mountinfo").ok()?, existing.dev())
-}
-
-fn local_locks_option_in(table: &[u8], device: u64) -> Option<&'static str> {
-    let device = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
-    let mount = mounts(table).into_iter().find(|it| it.majmin == device)?;
-    let has = |option: &&str| {
-        let (name, value) = option.split_once('=').unzip();
-        mount.super_options.get(name.unwrap_or(option)).is_some_and(|it| it.as_deref() == value)
-    };
-    let options: &[&str] = match &*mount.fs_type {
-        "nfs" | "nfs4" => &["nolock", "local_lock=all", "local_lock=flock"],
-        "cifs" | "smb3" => &["nobrl"],
-        _ => &[],
-    };
-    options.iter().copied().find(has)
-}
-
 /// procfs would refuse the whole `table` for one mount that has no source, or whose name is not UTF-8.
 fn mounts(table: &[u8]) -> Vec<MountInfo> {
     let parse = |line: &str| MountInfo::from_line(&line.replace("  ", " none ")).ok();
@@ -177,20 +155,6 @@ mod tests {
             3 0\n\
             4 0 0:4 / /sys/fs/cgroup rw - cgroup2  rw\n";
         assert_eq!(mounts(table).last().unwrap().fs_type, "cgroup2");
-    }
-
-    #[test]
-    fn a_share_that_keeps_locks_to_this_machine_is_told_by_its_options() {
-        let table = b"1 0 0:1 / /a rw - nfs4 host:/a rw,vers=4.2,local_lock=none,addr=10.0.0.1\n\
-            2 0 0:2 / /b rw - nfs host:/b rw,vers=3,nolock,proto=tcp,local_lock=all\n\
-            3 0 0:3 / /c rw - nfs4 host:/c rw,vers=4.1,local_lock=flock\n\
-            4 0 0:4 / /d rw - cifs //host/d rw,vers=3.1.1,nobrl\n\
-            5 0 0:5 / /e rw - cifs //host/e rw,vers=3.1.1\n\
-            6 0 0:6 / /f rw - ext4 /dev/f rw,nolock\n";
-        let options = (1..=7).map(|it| local_locks_option_in(table, rustix::fs::makedev(0, it)));
-        let refused =
-            [None, Some("nolock"), Some("local_lock=flock"), Some("nobrl"), None, None, None];
-        assert_eq!(Vec::from_iter(options), refused);
     }
 
     #[test]

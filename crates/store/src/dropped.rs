@@ -5,6 +5,7 @@
 //! Whenever more of one can be read, a repair tries the log as it was before the drop.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use alloy_rlp::{Decodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
@@ -26,8 +27,12 @@ pub(crate) struct Dropped {
     pub floor: Option<TrustedHeader>,
 }
 
-/// A file that has failed a read or a checksum.
+/// So many stretches of a file are watched by themselves. Every commit of a store that is set back lists them.
+const MAX_STRETCHES: usize = 16;
+
+/// A file that has failed a read or a checksum, or one stretch of it that has.
 #[derive(Clone, Copy, Debug, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
 pub(crate) struct FailedFile {
     is_of_blocks: bool,
     number: u32,
@@ -35,15 +40,16 @@ pub(crate) struct FailedFile {
     end: u32,
     /// How much of the file could be read when it failed.
     readable_bytes: u64,
+    /// Where the stretch starts. What goes bad elsewhere in the file then cannot hide that some of it is back.
+    start: Option<u32>,
 }
 
 impl Dropped {
     /// That of a store which has `reached` this header, and is about to drop records for the first time since.
-    /// Under a root source no store goes back.
-    pub(crate) fn new(log: &Log, reached: &TrustedHeader) -> Option<Self> {
+    pub(crate) fn new(log: &Log, reached: &TrustedHeader) -> Self {
         let (end, log_files) = (log.end().to_word(), log.files().len());
         let floor = Some(reached.clone());
-        reached.is_signed().then(|| Self { end, log_files, files: Vec::new(), floor })
+        Self { end, log_files, files: Vec::new(), floor }
     }
 
     /// The number of the highest block that the store had reached.
@@ -55,7 +61,7 @@ impl Dropped {
     pub(crate) fn with(mut self, failed: &[FailedFile]) -> Self {
         let last_file = self.end().file;
         for file in failed.iter().filter(|it| it.is_of_blocks || it.number <= last_file) {
-            match self.files.iter_mut().find(|it| it.name() == file.name() && it.end == file.end) {
+            match self.files.iter_mut().find(|it| it.place() == file.place()) {
                 Some(known) => known.readable_bytes = known.readable_bytes.min(file.readable_bytes),
                 None => self.files.push(*file),
             }
@@ -90,7 +96,7 @@ impl Dropped {
     /// Whether more of any failed file can be read now, or a missing one is there.
     pub(crate) fn is_any_back(&self, log: &Log) -> Result<bool> {
         for file in &self.files {
-            if file.read(log, &BTreeSet::new())? > file.readable_bytes {
+            if file.read(log, &BTreeSet::new())?.0 > file.readable_bytes {
                 return Ok(true);
             }
         }
@@ -130,8 +136,12 @@ impl FailedFile {
         let mut files = Vec::new();
         for number in numbers {
             let end = if number == log.end().file { log.end().offset } else { u32::MAX };
-            let file = Self { is_of_blocks: false, number, end, readable_bytes: 0 };
-            files.push(Self { readable_bytes: file.read(log, failed)?, ..file });
+            let file = Self { is_of_blocks: false, number, end, readable_bytes: 0, start: None };
+            let (readable_bytes, stretches) = file.read(log, failed)?;
+            files.push(Self { readable_bytes, ..file });
+            for Range { start, end } in stretches {
+                files.push(Self { start: Some(start), end, ..file });
+            }
         }
         Ok(files)
     }
@@ -146,7 +156,7 @@ impl FailedFile {
             // At least one byte has failed, even if the whole file is back by now.
             let readable_bytes =
                 log.folder().readable_bytes(&file, end.into())?.min(end.saturating_sub(1).into());
-            files.push(Self { is_of_blocks: true, number, end, readable_bytes });
+            files.push(Self { is_of_blocks: true, number, end, readable_bytes, start: None });
         }
         Ok(files)
     }
@@ -155,25 +165,39 @@ impl FailedFile {
         if self.is_of_blocks { Name::BlockLog(self.number) } else { Name::Log(self.number) }
     }
 
+    fn place(&self) -> (Name, Option<u32>, u32) {
+        (self.name(), self.start, self.end)
+    }
+
     /// How much can be read now: of the block log in sectors, and of the log in sound records other than the `failed`.
-    fn read(&self, log: &Log, failed: &BTreeSet<Location>) -> Result<u64> {
+    /// For the log it also gives the first stretches that have no such record.
+    fn read(&self, log: &Log, failed: &BTreeSet<Location>) -> Result<(u64, Vec<Range<u32>>)> {
         let folder = log.folder();
-        let Some(file) = folder.open(self.name())? else { return Ok(0) };
+        let mut stretches = Vec::<Range<u32>>::new();
+        let Some(file) = folder.open(self.name())? else { return Ok((0, stretches)) };
         let end = file.size()?.min(self.end.into());
         if self.is_of_blocks {
-            return folder.readable_bytes(&file, end);
+            return Ok((folder.readable_bytes(&file, end)?, stretches));
         }
-        let start = LogPosition { file: self.number, offset: HEADER_BYTES };
+        let start = LogPosition { file: self.number, offset: self.start.unwrap_or(HEADER_BYTES) };
         let mut scanner = Scanner::new(folder, &file, log.salt(), start, end);
         let mut bytes = 0;
         while let Some(found) = scanner.next()? {
-            if let Found::Record(record, ..) = found
-                && !failed.contains(&record)
-            {
-                bytes += record.bytes();
+            let lost = match found {
+                Found::Record(record, ..) if !failed.contains(&record) => {
+                    bytes += record.bytes();
+                    continue;
+                }
+                Found::Record(record, ..) => record.start.offset..record.end() as u32,
+                Found::Garbage(lost) => lost,
+            };
+            if let Some(last) = stretches.last_mut().filter(|last| last.end == lost.start) {
+                last.end = lost.end;
+            } else if stretches.len() < MAX_STRETCHES {
+                stretches.push(lost);
             }
         }
-        Ok(bytes)
+        Ok((bytes, stretches))
     }
 }
 

@@ -61,8 +61,8 @@ pub use debts::{Debt, DebtChange};
 pub use disk_use::DiskUse;
 pub use error::{Error, Result, RoomNeeded};
 pub use files::{
-    Cache, FORMAT, File, FileSystem, LOCK_FILE, Lock, OsFileSystem, Part, is_store_file,
-    is_store_folder, read_either_way,
+    Cache, FORMAT, File, FileSystem, LOCK_FILE, LocalLocks, Lock, OsFileSystem, Part,
+    ensure_locks_are_shared, is_store_file, is_store_folder, is_unused_store, read_either_way,
 };
 pub use files::{Detached, DetachedFile, Parity, mapped_buffer_bytes, mended_sectors};
 pub use gaps::Gaps;

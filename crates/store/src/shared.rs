@@ -8,12 +8,12 @@ use rayon::prelude::*;
 
 use crate::block_log::BlockLog;
 use crate::dropped::Dropped;
-use crate::files::Log;
+use crate::files::{Log, Name};
 use crate::header_log::HeaderLog;
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::proof_log::ProofLog;
-use crate::{Options, Result};
+use crate::{Error, Options, Result};
 
 /// So many codes take 11 MB in a list. Each list costs a pass over the places of all.
 const LISTED_TOGETHER: usize = 250_000;
@@ -48,6 +48,10 @@ impl Shared {
         blocks.save_notes(self.blocks.notes())?;
         blocks.change_source_notes(|notes| *notes = self.blocks.source_notes())?;
         blocks.save_floor(&[], &floor)?;
+        // A node does without that copy while its disk is full, and writes it later. Nobody would for a backup.
+        if blocks.has_confirmed() && clone.open(Name::Vows)?.is_none() {
+            return Err(Error::Full);
+        }
         self.headers.clone_to(&clone)
     }
 

@@ -1,6 +1,6 @@
 # The scrub kept deleted files open, and filled the disk
 
-Fixed. No release had this bug.
+Fixed. Release 0.4.0 has this bug. A tester of the store found it too, with 320 MB of state.
 
 ## How it showed
 
@@ -28,3 +28,10 @@ A follower with a state of 75 MB applied 4,000 changes a second for 420 s, and i
 ## Test
 
 `no_pause_of_a_scrub_keeps_the_room_of_more_than_one_removed_log_file` in `crates/store/tests/store/folder.rs`.
+`the_blocks_in_use_on_ext4_keep_within_the_size_limit_while_a_slow_scrub_goes_on`, in `ext4/`, judges the limit by the file system's own count.
+
+## Other holders
+
+We read every place that keeps a file open. In the node, each step of the scrub holds one file, a peer's request for an old block holds one until it is answered, and a rehash holds the files of one group of pages at the disk's speed.
+Held roots, cursors and clients keep records in the index, so their files keep their names and count toward the limit.
+A command beside the node holds the files of its own moment until it ends, and a stream each file until it is sent. [The reference](../../../docs/reference/node.md#backups) says so.

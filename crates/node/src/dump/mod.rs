@@ -104,7 +104,7 @@ pub fn load_and_record(
     timestamp_ms: u64,
     record: impl FnOnce(&Header) -> io::Result<()>,
 ) -> Result<TrustedHeader, Error> {
-    let _lock = datadir.lock()?;
+    let _lock = datadir.lock_for_node()?;
     if datadir.state().exists() && !datadir.discard_empty_state() {
         return Err(Error::Occupied);
     }

@@ -35,6 +35,8 @@ struct State {
     failure: Option<Error>,
     /// Whether its files have been checked, or the last stop was clean.
     is_checked: bool,
+    /// The files of the block log and the undo log in which the last scrub found damage.
+    damaged_side_logs: Vec<String>,
     /// The engine's permission to answer from this opening of it.
     ready: Arc<OnceLock<Ready>>,
     /// Dropped to wake those who wait on [`Access::ending`].
@@ -193,12 +195,23 @@ impl Access {
             if reader.scrub(&go_on)? {
                 rehearse_opening(reader, &go_on)?;
                 reader.scrub_parity(&go_on)?;
+                self.report_side_logs(reader.scrub_side_logs(&go_on)?);
             }
             Ok(None)
         });
     }
 
-    /// The same for damage that a command has met, and clears the `reports` once all is read and sound.
+    /// Warns of each of these `damaged` files, unless the last pass has.
+    fn report_side_logs(&self, damaged: Vec<String>) {
+        let known = std::mem::replace(&mut self.state.write().damaged_side_logs, damaged.clone());
+        for name in damaged.iter().filter(|name| !known.contains(name)) {
+            warn!(
+                "the store's file `{name}` is damaged; the state is whole, but some saved blocks or earlier roots are lost. Check the disk"
+            );
+        }
+    }
+
+    /// Reads every file for damage that a command has met, and clears the `reports` once all is read and sound.
     pub fn find_reported_damage(&self, reports: &DamageReports, go_on: impl Fn() -> bool) {
         self.run(|reader| {
             if read_for_reported_damage(reader, go_on)? {

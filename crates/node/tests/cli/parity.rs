@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use larkspur_store::Submitted;
 use serde_json::json;
 
 use crate::RUN;
@@ -48,4 +49,24 @@ fn verify_warns_of_files_without_parity_until_a_node_has_made_it() {
     assert!(warns());
     let _node = place.start(RUN);
     wait_until("every file has parity", || !warns());
+}
+
+#[test]
+fn init_refuses_a_store_that_has_lost_its_log_and_keeps_what_is_left() {
+    let place = Place::new();
+    let mut store = common::genesis(&place.path("data/state"));
+    let (header, block) = common::advance(&mut store);
+    store.save_submitted(&Submitted { header, block: block.encode() }).unwrap();
+    store.close().unwrap();
+    place.write("state.json", &place.output("export --datadir data"));
+    for path in files(&place.path("data/state")).into_keys() {
+        let name = path.file_name().unwrap().to_string_lossy();
+        if name.contains(".log") || name.starts_with("mark") || name.starts_with("index") {
+            fs::remove_file(&path).unwrap();
+        }
+    }
+    let left = files(&place.path("data/state"));
+    assert!(left.keys().any(|path| path.ends_with("blocks.00000001")));
+    place.refuses("init state.json --network network.toml --datadir data", 1, &["already"]);
+    assert!(files(&place.path("data/state")) == left);
 }

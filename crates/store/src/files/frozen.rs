@@ -2,8 +2,8 @@
 //!
 //! No record is ever overwritten, and a file is removed or replaced only after the mark has passed
 //! the records that take its place. So the files that are there while the mark stands still, cut
-//! off at that mark, are the store as a power cut would leave it. Once they are open, the writer
-//! can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves
+//! off at that mark, are the store as a power cut would leave it. Once they are open, with their parity,
+//! the writer can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves
 //! nothing behind.
 //!
 //! If the mark is damaged, the end of the last file takes its place. That too passes every record
@@ -53,7 +53,7 @@ impl Frozen {
         let logs = folder.log_numbers()?.into_iter().map(Name::Log);
         let mut files = capture_blocks(&folder)?;
         for name in logs.chain([Name::Mark, Name::Snapshot]).chain(PIN) {
-            if let Some(file) = folder.open(name)? {
+            if let Some(file) = folder.open_with_parity(name)? {
                 files.insert(folder.path(name), file);
             }
         }
@@ -72,7 +72,7 @@ impl Frozen {
                 let file = match logs.remove(&number) {
                     // The number of a file whose writes were rolled back is used again.
                     Some(file) if file.links()? > 0 => Some(file),
-                    _ => folder.open(Name::Log(number))?,
+                    _ => folder.open_with_parity(Name::Log(number))?,
                 };
                 if let Some(file) = file {
                     present.insert(number, file);
@@ -82,7 +82,7 @@ impl Frozen {
             // It comes last: a newer snapshot needs fewer files, and an older one may need more.
             let mut files = BTreeMap::new();
             for name in [Name::Snapshot].into_iter().chain(PIN) {
-                if let Some(file) = folder.open(name)? {
+                if let Some(file) = folder.open_with_parity(name)? {
                     files.insert(folder.path(name), file);
                 }
             }

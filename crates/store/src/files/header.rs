@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use twox_hash::XxHash3_64;
 
-use super::folder::Folder;
+use super::folder::{Folder, Name};
 use super::record::LogPosition;
 use super::system::File;
 use crate::error::unless_damaged;
@@ -56,13 +56,33 @@ impl Header {
         bytes
     }
 
+    /// Whether the file `name` can have it, in a store with this `salt` if that is known.
+    pub(super) fn fits(&self, name: Name, salt: Option<u64>) -> bool {
+        let is_in_place = match name {
+            Name::Log(number) => number.checked_sub(1) == Some(self.position.file),
+            _ => true,
+        };
+        is_in_place && salt.is_none_or(|salt| salt == self.salt)
+    }
+
     /// Reads a file's header. It is `None` if it is torn or damaged.
     pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Option<Self>> {
+        Self::read_expecting(folder, file, None)
+    }
+
+    /// The same in a store that should have this `salt`. A disk can give the first sector of another file, so parity is
+    /// also asked about a header that does not fit. That header is returned if parity has no other.
+    pub(crate) fn read_expecting(
+        folder: &Folder,
+        file: &Arc<dyn File>,
+        salt: Option<u64>,
+    ) -> Result<Option<Self>> {
         let mut bytes = [0; HEADER_BYTES as usize];
         if unless_damaged(folder.read(file, &mut bytes, 0))?.is_none() {
             return Ok(None);
         }
-        if Self::decode(&bytes)?.is_none() {
+        let fits = |header: Self| file.parity().is_none_or(|it| header.fits(it.name(), salt));
+        if !Self::decode(&bytes)?.is_some_and(fits) {
             // Parity is used only if its own copy of the header is intact.
             folder.mend(file, (&mut bytes, 0), 0..HEADER_BYTES as usize, |_| true)?;
         }

@@ -4,7 +4,8 @@
 //! file that a clone shares never changes. A file is synced before the next is created, so only the
 //! last can be torn. Once a write or a sync has failed, every later one fails too.
 //!
-//! Each sync makes the head's [parity](super::parity) durable before it moves the mark. So all before the mark is protected.
+//! Each sync makes the head's [parity](super::parity) durable before it moves the mark. So every declared root is protected,
+//! and a sync fails if the disk has no room for that parity.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -97,7 +98,7 @@ impl Log {
         let Header { salt, network, position: end, .. } = header;
         let note = Arc::new(note);
         let durable_note = note.clone();
-        let mark_bytes = mark_bytes(&note);
+        let mark_bytes = mark_bytes(&folder, &note);
         let tail =
             Tail { head: None, end, note, durable: end, durable_note, mark_bytes, failure: None };
         Self {
@@ -298,10 +299,11 @@ impl Log {
     }
 
     /// Moves the mark to the end of a log that has just been opened. A full disk has no room for a new
-    /// one, so the old one is written over. Returns false on a file system that needs room even for that.
+    /// one, so the old one is written over. Returns false on a file system that needs room even for that, or if
+    /// the mark would pass a root that has no parity.
     pub(crate) fn move_mark(&self) -> Result<bool> {
         let moved = match self.make_mark() {
-            Err(Error::Full) => {
+            Err(Error::Full) if !self.ends_in_root_without_parity()? => {
                 let (header, note) = self.durable_mark();
                 MarkFile::overwrite(self.folder(), header, &note)
             }
@@ -336,7 +338,7 @@ impl Log {
 
     fn name_mark(&self, draft: &MarkFile) -> Result<()> {
         self.folder.rename(Name::MarkDraft, Name::Mark)?;
-        self.tail.lock().mark_bytes = draft.bytes();
+        self.tail.lock().mark_bytes = draft.bytes(&self.folder);
         self.folder.sync()
     }
 
@@ -352,7 +354,7 @@ impl Log {
         let mut tail = self.tail.lock();
         tail.durable = end;
         tail.durable_note = note.clone();
-        tail.mark_bytes = tail.mark_bytes.max(mark_bytes(&note));
+        tail.mark_bytes = tail.mark_bytes.max(mark_bytes(&self.folder, &note));
         drop(tail);
         let mut advanced = mark.advance(self.header(end), &note);
         // The kernel reads a sector before it writes a part of it.
@@ -375,6 +377,10 @@ impl Log {
                 protected = head.parity.sync(appends);
             }
         });
+        // A full disk must still open, which may begin a file. The next sync protects that file's header.
+        if protected == Err(Error::Full) && tail.end.offset == HEADER_BYTES {
+            protected = Ok(());
+        }
         self.note_failure(synced.map_err(Error::from).and(protected))?;
         Ok(tail)
     }
@@ -386,7 +392,14 @@ impl Log {
         let Some(head) = self.healthy_tail()?.head else { return Ok(()) };
         let appends = head.parity.lock_appends();
         // The sync that a later write waits for will do it.
-        if self.durable() < self.end() { Ok(()) } else { head.parity.sync(appends) }
+        if self.durable() < self.end() {
+            return Ok(());
+        }
+        match head.parity.sync(appends) {
+            // It has written over the older of two entries, and the newer stays.
+            Err(Error::Full) => Ok(()),
+            renewed => renewed,
+        }
     }
 
     fn healthy_tail(&self) -> Result<Tail> {

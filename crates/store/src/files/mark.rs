@@ -6,7 +6,8 @@
 //! After them comes the [note](super::note), which says what a repair needs of the last final commit.
 //!
 //! All of that fits one sector. Without the mark a torn write would pass for damage, so it has a mirror, which is read
-//! if too few of its own copies can be.
+//! if too few of its own copies can be. Both files reach into a second sector, so that a file system which puts them
+//! side by side does not put their copies side by side.
 
 use std::sync::Arc;
 
@@ -28,9 +29,9 @@ const NOTE_OFFSET: usize = COPIES * HEADER_BYTES as usize;
 /// No more is read of a mark. Its note has one header, which is far smaller even with a root source's JSON.
 const MAX_BYTES: u64 = 64 << 20;
 
-/// The size of a mark that has `note`, with its mirror.
-pub(super) fn mark_bytes(note: &Note) -> u64 {
-    2 * (NOTE_OFFSET + note.bytes()) as u64
+/// The size of a mark in `folder` that has `note`, with its mirror.
+pub(super) fn mark_bytes(folder: &Folder, note: &Note) -> u64 {
+    2 * (NOTE_OFFSET + note.bytes()).max(folder.sector_bytes + 1) as u64
 }
 
 /// The bytes of a mark at the position of `header`.
@@ -41,7 +42,7 @@ pub(super) fn new_mark(header: Header, note: &Note) -> Vec<u8> {
 /// A mark that is being written to.
 pub(super) struct MarkFile {
     file: Arc<dyn File>,
-    /// There is none if the disk was full.
+    /// The mark of an earlier opening may have none.
     mirror: Option<Arc<dyn File>>,
     /// The first of the two copies that are written next.
     next: usize,
@@ -53,16 +54,17 @@ impl MarkFile {
     /// Makes one whose bytes are durable.
     pub(super) fn create(folder: &Folder, name: Name, header: Header, note: &Note) -> Result<Self> {
         let file = folder.create(name)?;
-        let bytes = new_mark(header, note);
+        let mut bytes = new_mark(header, note);
+        bytes.resize(mark_bytes(folder, note) as usize / 2, 0);
         file.write_at(&bytes, 0)?;
         file.sync()?;
-        let mirror = folder.create_mirror(name, &bytes)?;
+        let mirror = Some(folder.create_mirror(name, &bytes)?);
         Ok(Self { file, mirror, next: 0, note: note.clone() })
     }
 
     /// Its size, until a longer note is written.
-    pub(super) fn bytes(&self) -> u64 {
-        mark_bytes(&self.note)
+    pub(super) fn bytes(&self, folder: &Folder) -> u64 {
+        mark_bytes(folder, &self.note)
     }
 
     pub(super) fn is_unreadable(&self) -> bool {
@@ -164,8 +166,12 @@ pub(crate) struct MarkCopies {
 impl MarkCopies {
     /// Those of the mark `file`, or else those of its mirror.
     pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Self> {
-        let own = Self::read_own(folder, file)?;
-        if !own.are_enough()
+        Self::read_own(folder, file)?.or_mirror(folder, file)
+    }
+
+    /// These, if they are enough. Otherwise those of the mirror of the mark `file`, if those are.
+    pub(crate) fn or_mirror(self, folder: &Folder, file: &Arc<dyn File>) -> Result<Self> {
+        if !self.are_enough()
             && let Some(mirror) = open_mirror(&**file)?
         {
             let mirrored = Self::read_own(folder, &OnDevice::of(&mirror))?;
@@ -173,7 +179,7 @@ impl MarkCopies {
                 return Ok(mirrored);
             }
         }
-        Ok(own)
+        Ok(self)
     }
 
     fn read_own(folder: &Folder, file: &Arc<dyn File>) -> Result<Self> {
@@ -190,6 +196,10 @@ impl MarkCopies {
 
     pub(crate) fn newest(&self) -> Option<Header> {
         self.headers.iter().copied().max_by_key(|header| header.position)
+    }
+
+    pub(crate) fn salt(&self) -> Option<u64> {
+        self.newest().map(|header| header.salt)
     }
 
     /// The note after them, if it is intact.

@@ -14,7 +14,8 @@ use rustix::io::Errno;
 use super::direct::DirectAppends;
 use super::lock::FolderLock;
 use super::records::Part;
-use super::system::{Cache, File, FileSystem, Lock};
+use super::retry::read_either_way;
+use super::system::{Cache, File, FileSystem, Lock, SECTOR_BYTES};
 
 /// The real file system.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +36,10 @@ impl FileSystem for OsFileSystem {
 
     fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
         Ok(FolderLock::take(dir, shared)?.map(|lock| Box::new(lock) as Lock))
+    }
+
+    fn ensure_locks_are_shared(&self, dir: &Path) -> io::Result<()> {
+        super::ensure_locks_are_shared(dir).map_err(io::Error::other)
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
@@ -89,6 +94,18 @@ pub(super) fn reopen(
     Err(io::ErrorKind::Unsupported.into())
 }
 
+/// Has the sector at `offset` count as never written. The file keeps its size, so a crash leaves only another bad sector.
+#[cfg(target_os = "linux")]
+fn clear_sector(file: &fs::File, offset: u64) -> io::Result<()> {
+    let flags = FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE;
+    Ok(fallocate(file, flags, offset, SECTOR_BYTES as u64)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn clear_sector(_: &fs::File, _: u64) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
 struct OsFile {
     this: Weak<Self>,
     file: fs::File,
@@ -133,7 +150,16 @@ impl File for OsFile {
 
     fn rewrite(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let file = reopen((&self.file, &self.path), fs::File::options().write(true))?;
-        file.write_all_at(bytes, offset)?;
+        if let Err(error) = file.write_all_at(bytes, offset) {
+            // The kernel reads a sector before it writes a part of it, as at the end of a file. It reads none that was never written.
+            let is_start_of_sector =
+                bytes.len() < SECTOR_BYTES && offset.is_multiple_of(SECTOR_BYTES as u64);
+            let is_unreadable = || read_either_way(self, &mut [0], offset).is_err();
+            if !(is_start_of_sector && is_unreadable() && clear_sector(&file, offset).is_ok()) {
+                return Err(error);
+            }
+            file.write_all_at(bytes, offset)?;
+        }
         file.sync_data()
     }
 

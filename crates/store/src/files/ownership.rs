@@ -48,6 +48,18 @@ pub fn is_store_folder(dir: &Path) -> Result<bool> {
     Ok(if has_data { has_mark } else { !has_others })
 }
 
+/// Whether the names in the folder `dir` are those of a store that may never have had anything. One whose log has been
+/// lost opens as an empty one, and only its other files show that it was not.
+pub fn is_unused_store(dir: &Path) -> bool {
+    let Ok(names) = Folder::new(Arc::new(OsFileSystem), dir).names() else { return false };
+    let has_log = names.iter().any(|name| matches!(name, Name::Log(_)));
+    names.iter().all(|name| match name {
+        Name::Vows => false,
+        Name::Mark | Name::MarkDraft | Name::Probe => true,
+        _ => has_log,
+    })
+}
+
 fn has_magic(path: &Path) -> bool {
     let mut start = [0; 8];
     let read = File::open(path).and_then(|mut file| file.read_exact(&mut start));

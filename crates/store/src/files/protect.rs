@@ -14,8 +14,8 @@ use super::parity::NewParity;
 use super::record::LogPosition;
 use super::scan::{Checked, Scanner};
 use super::system::File;
-use crate::Result;
 use crate::error::unless_damaged;
+use crate::{Error, Result};
 
 /// How much is copied at a time.
 const COPY_BYTES: usize = 1 << 20;
@@ -42,7 +42,8 @@ impl Folder {
         mut visit: impl FnMut(Checked<'_>) -> Result<bool>,
     ) -> Result<bool> {
         let RecordFile { name, file, salt, len } = source;
-        let header = Header::read(self, file)?.map(|header| header.encode());
+        let header = Header::read_expecting(self, file, Some(salt))?;
+        let header = header.filter(|it| it.fits(name, Some(salt))).map(|it| it.encode());
         let header = match header.as_deref().filter(|_| len >= HEADER_BYTES.into()) {
             Some(bytes) => Checked::Sound(bytes),
             None => Checked::Garbage(0..len.min(HEADER_BYTES.into())),
@@ -83,15 +84,27 @@ impl Folder {
             }),
         })?;
         copy.sync()?;
-        if source.len == 0 { parity.give_up() } else { parity.finish().map(drop) }
+        if source.len == 0 { parity.give_up() } else { parity.finish() }
     }
 
-    /// Durably prepares new parity for `source`, and returns whether that is there to be [adopted](Self::adopt_next_parity).
-    /// It is not if a read fails, or if the file has damage which its old parity may mend once other sectors are back.
+    /// Durably fills `parity` from `source`, and returns it if it can be [adopted](NewParity::adopt). Otherwise it is removed.
     fn prepare_parity(
         &self,
         source: RecordFile<'_>,
         mut parity: NewParity,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<Option<NewParity>> {
+        match self.fill_parity(source, &mut parity, go_on) {
+            Ok(true) => Ok(Some(parity)),
+            filled => parity.give_up().and(filled).map(|_| None),
+        }
+    }
+
+    /// Returns false if a read fails, or if the file has damage which its old parity may mend once other sectors are back.
+    fn fill_parity(
+        &self,
+        source: RecordFile<'_>,
+        parity: &mut NewParity,
         go_on: &dyn Fn() -> bool,
     ) -> Result<bool> {
         let mut read_bytes = 0;
@@ -115,18 +128,19 @@ impl Folder {
                     }
                 }),
             })?;
-        if !is_whole {
-            return parity.give_up().map(|()| false);
+        if is_whole {
+            parity.finish()?;
         }
-        parity.finish()
+        Ok(is_whole)
     }
 
     /// Gives `source` parity, unless all of it has that. No other thread may rename or remove the file.
     pub(super) fn protect(&self, source: RecordFile<'_>) -> Result<()> {
         if self.protected_bytes(source.file)? < Some(source.len)
-            && self.prepare_parity(source, NewParity::next(self, source.name)?, &|| true)?
+            && let Some(parity) =
+                self.prepare_parity(source, NewParity::next(self, source.name)?, &|| true)?
         {
-            self.adopt_next_parity(source.name)?;
+            parity.adopt()?;
         }
         Ok(())
     }
@@ -147,7 +161,7 @@ fn for_each_chunk(
 
 impl Log {
     /// Finishes the parity of the file in which a log ends that has just been opened. After a crash that file may have
-    /// whole writes which no sync has protected, and which are about to be relied on.
+    /// whole writes which no sync has protected. It fails if those find no room for parity, so no later write builds on them.
     pub(super) fn protect_last_file(&self) -> Result<()> {
         let end = self.end();
         let Some(file) = self.file(end.file) else { return Ok(()) };
@@ -161,13 +175,32 @@ impl Log {
             let marked = folder.mark_copies()?.newest().map_or(end, |mark| mark.position);
             let last = end.max(marked).min(LogPosition { offset: u32::MAX, ..end });
             let len = file.size()?.min(last.offset.into());
-            folder.protect(RecordFile {
-                name: Name::Log(end.file),
-                file: &file,
-                salt: self.salt(),
-                len,
-            })
+            let source =
+                RecordFile { name: Name::Log(end.file), file: &file, salt: self.salt(), len };
+            match folder.protect(source) {
+                // The parity that its syncs have written will do until the scrub finds room.
+                Err(Error::Full) if !self.lacks_parity_at_end()? => Ok(()),
+                protected => protected,
+            }
         })
+    }
+
+    /// Whether a log that has just been opened ends in writes that no sync has protected.
+    fn lacks_parity_at_end(&self) -> Result<bool> {
+        let (folder, end) = (self.folder(), self.end());
+        let Some(file) = self.file(end.file) else { return Ok(false) };
+        // A rollback ends the log between two syncs, and leaves the mark after that end.
+        Ok(end.offset > HEADER_BYTES
+            && folder.mark_copies()?.newest().is_none_or(|mark| mark.position <= end)
+            && Header::read(folder, &file)?.is_some_and(|header| header.has_parity())
+            && !folder.has_synced_parity(&file, end.offset.into())?)
+    }
+
+    /// Whether those writes declare another root than the mark has.
+    pub(super) fn ends_in_root_without_parity(&self) -> Result<bool> {
+        let (_, note) = self.durable_mark();
+        Ok(self.folder().note()?.is_some_and(|marked| marked.base != note.base)
+            && self.lacks_parity_at_end()?)
     }
 
     /// The files that should have parity and will not grow again, newest first. Each is opened only in its turn, since
@@ -196,7 +229,19 @@ impl Log {
         Ok(names)
     }
 
-    /// Whether the log's `file` with this `number` is such a one. Parity of the right size is not read, since a
+    /// The ended files whose parity is of format 13, which one bad sector of its own can void.
+    pub(crate) fn files_with_parity_of_format_13(&self) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        for ended in self.ended_files() {
+            let (name, file) = ended?;
+            if self.folder().has_parity_of_format_13(&file)? {
+                names.push(name);
+            }
+        }
+        Ok(names)
+    }
+
+    /// Whether the log's `file` with this `number` is without parity. Parity of the right size is not read, since a
     /// large store has hundreds of files.
     pub(crate) fn lacks_parity(&self, number: u32, file: &Arc<dyn File>) -> Result<bool> {
         let folder = self.folder();
@@ -238,21 +283,19 @@ impl Log {
         if folder.free_bytes().is_some_and(|free_bytes| free_bytes < source.len) {
             return Ok(false);
         }
-        // The writer uses the same name while it replaces the file.
-        let names = self.lock_names();
-        let parity = NewParity::next(folder, name)?;
-        drop(names);
-        if !folder.prepare_parity(source, parity, go_on)? {
-            return Ok(false);
-        }
-        let _names = self.lock_names();
-        let Some(now) = folder.open(name)? else {
-            return folder.remove_parity(name).map(|()| false);
+        let prepared = NewParity::draft(folder, name)
+            .and_then(|draft| folder.prepare_parity(source, draft, go_on));
+        let parity = match prepared {
+            Ok(Some(parity)) => parity,
+            Ok(None) | Err(Error::Full) => return Ok(false),
+            Err(error) => return Err(error),
         };
-        let is_same = Header::read(folder, &now)? == Header::read(folder, &file)?;
-        if is_same {
-            folder.adopt_next_parity(name)?;
+        let _names = self.lock_names();
+        match folder.open(name)? {
+            Some(now) if Header::read(folder, &now)? == Header::read(folder, &file)? => {
+                parity.adopt()
+            }
+            _ => parity.give_up().map(|()| false),
         }
-        Ok(is_same)
     }
 }

@@ -34,6 +34,11 @@ pub trait FileSystem: Send + Sync {
     /// Locks a folder, or returns `None` if someone else has. Many may hold a `shared` lock.
     fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>>;
 
+    /// Fails if that lock would keep out no writer on another machine. The folder need not exist.
+    fn ensure_locks_are_shared(&self, _dir: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Makes a file for reading and writing. It must not exist.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 

@@ -366,13 +366,19 @@ impl Reader {
 
     /// Gives those files parity, at sixteen times the pace of [`Self::scrub`]. The store must be open for writing.
     pub fn make_parity(&self, go_on: impl Fn() -> bool) -> Result<()> {
-        crate::scrub::make_parity(&self.shared.log, &go_on)
+        crate::scrub::make_parity(&self.shared, &go_on)
     }
 
     /// Compares every file with its parity at the pace of [`Self::scrub`], and puts right whichever of the two is
     /// wrong. The store must be open for writing.
     pub fn scrub_parity(&self, go_on: impl Fn() -> bool) -> Result<()> {
-        crate::scrub::scrub_parity(&self.shared.log, &go_on)
+        crate::scrub::scrub_parity(&self.shared, &go_on)
+    }
+
+    /// Reads the block log and the undo log from the device, and writes back what only the page cache has. Returns the
+    /// names of the files that have lost records.
+    pub fn scrub_side_logs(&self, go_on: impl Fn() -> bool) -> Result<Vec<String>> {
+        crate::scrub::scrub_side_logs(&self.shared.log, &go_on)
     }
 
     /// Reads the newest 256 MiB of the log and every file without parity, as fast as the disk allows. That is what a

@@ -45,7 +45,16 @@ impl Reach {
         meta: &Meta,
     ) -> Result<Option<Self>> {
         // Nobody submits the blocks of a root source and none are saved, so an earlier root would be of no use.
-        let Some(goal) = declared.filter(|it| it.is_signed()).cloned() else { return Ok(None) };
+        Self::toward(shared, declared.filter(|it| it.is_signed()), meta)
+    }
+
+    /// The same under a root source too, for a store that takes back what it has dropped of the root of `goal`.
+    pub(super) fn toward(
+        shared: &Shared,
+        goal: Option<&TrustedHeader>,
+        meta: &Meta,
+    ) -> Result<Option<Self>> {
+        let Some(goal) = goal.cloned() else { return Ok(None) };
         let line = shared.blocks.blocks_up_to(&goal, u64::MAX)?;
         let starts = line.iter().map(|it| it.signed.header.parent).chain([goal.hash()]).collect();
         let mut under_heal = None;

@@ -101,7 +101,7 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let Meta { position, dropped, .. } = writer.meta();
     let whole_base = position.base().filter(|_| position.has_base());
     let Shared { log, blocks, .. } = &**writer.shared();
-    let first_drop = || Dropped::new(log, &highest(blocks, Some(whole_base?))?);
+    let first_drop = || Some(Dropped::new(log, &highest(blocks, Some(whole_base?))?));
     let mut dropped = dropped.clone().or_else(first_drop);
     if let Some(earlier) = dropped {
         let numbers = repair.failed_records.iter().map(|record| record.start.file).collect();

@@ -190,7 +190,7 @@ pub(super) fn way_back(replayed: &Replayed, repair: &Repair) -> Option<Dropped> 
     let was_whole = noted_base.is_some()
         || base.is_some_and(|base| base.root == meta.root)
         || number > base.map(|base| base.number);
-    let first_drop = || Dropped::new(&shared.log, &reached.filter(|_| was_whole)?);
+    let first_drop = || Some(Dropped::new(&shared.log, &reached.filter(|_| was_whole)?));
     earlier.or_else(first_drop).map(|it| it.with(&repair.failed_files))
 }
 

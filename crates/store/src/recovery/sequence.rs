@@ -238,7 +238,8 @@ impl Steps<'_> {
     /// there, and whether it has.
     fn undo_drop(&self, end: &BaseMark, has_floor: bool) -> Result<Repair> {
         let (replayed, repair) = self.read(&self.folder.at_base(end)?, Source::LogAlone)?;
-        let Some(reach) = Reach::of(&replayed.shared, replayed.declared(), &replayed.meta)? else {
+        let Some(reach) = Reach::toward(&replayed.shared, replayed.declared(), &replayed.meta)?
+        else {
             return Ok(repair);
         };
         let end = replayed.shared.log.base_mark(end.header.position, Some(reach.goal.clone()));

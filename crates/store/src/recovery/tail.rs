@@ -62,20 +62,24 @@ impl LogFiles {
         for file in files.values() {
             file.prefetch(0..HEADER_BYTES.into());
         }
-        let mut headers = BTreeMap::new();
-        for (number, file) in &files {
-            if let Some(header) = Header::read(folder, file)? {
-                headers.insert(*number, header);
-            }
-        }
-        let header = |file: Option<_>| file.map_or(Ok(None), |file| Header::read(folder, &file));
         let mark_file = folder.open(Name::Mark)?;
         let mut mark = match &mark_file {
             Some(file) => MarkCopies::read(folder, file)?,
             None => MarkCopies::default(),
         };
+        let salt = mark.salt();
+        let header = |file: Option<_>| {
+            file.map_or(Ok(None), |file| Header::read_expecting(folder, &file, salt))
+        };
+        let mut headers = BTreeMap::new();
+        for (number, file) in &files {
+            if let Some(header) = header(Some(file.clone()))? {
+                headers.insert(*number, header);
+            }
+        }
         let snapshot = header(folder.open(Name::Snapshot)?)?;
-        let mut identity = headers.values().next_back().copied().or(snapshot).or(mark.newest());
+        let mut identity =
+            most_common(mark.newest().into_iter().chain(snapshot).chain(headers.values().copied()));
         // Under a new salt, files that are only away could never be read again.
         if identity.is_none() && !files.is_empty() {
             for number in folder.block_log_numbers()? {
@@ -86,6 +90,10 @@ impl LogFiles {
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
         headers.retain(|_, header| is_ours(header));
         mark.retain(is_ours);
+        if let Some(file) = mark_file.as_ref().filter(|_| mark.salt() != salt) {
+            mark = mark.or_mirror(folder, file)?;
+            mark.retain(is_ours);
+        }
         let others = headers.values().copied().chain(snapshot.filter(is_ours));
         let others = others.map(|header| header.position).max().unwrap_or_default();
         let mut marked = mark.newest().map(|header| header.position).unwrap_or_default();
@@ -269,6 +277,15 @@ impl LogFiles {
         let salt = self.identity.map_or(0, |identity| identity.salt);
         Scanner::new(&self.folder, &self.files[&start.file], salt, start, end)
     }
+}
+
+/// The last of the `headers` whose salt most of them have. Any one may be a sector of an earlier store on this disk.
+fn most_common(headers: impl Iterator<Item = Header> + Clone) -> Option<Header> {
+    let mut counts = BTreeMap::<u64, usize>::new();
+    for header in headers.clone() {
+        *counts.entry(header.salt).or_default() += 1;
+    }
+    headers.max_by_key(|header| counts[&header.salt])
 }
 
 /// Makes sure that what is read from the last file of the log is on the disk.

@@ -12,6 +12,7 @@ mod kept_base;
 mod outside;
 mod parity;
 mod rehearsal;
+mod side_logs;
 mod sweep;
 
 use alloy_primitives::B256;
@@ -22,6 +23,7 @@ pub(crate) use self::extent::Extent;
 pub use self::outside::ParityCheck;
 pub(crate) use self::parity::{make_parity, scrub_parity};
 pub(crate) use self::rehearsal::rehearse_opening;
+pub(crate) use self::side_logs::scrub_side_logs;
 use self::sweep::{Sweep, rounds};
 use crate::files::{Location, Log, LogPosition, Name, restore};
 use crate::index::{Cell, HeldPage, IndexedPage, Walk};

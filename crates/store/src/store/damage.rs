@@ -33,6 +33,7 @@ impl Store {
         go_on: impl Fn() -> bool,
     ) -> Result<Repair> {
         options.check()?;
+        fs.ensure_locks_are_shared(dir.as_ref())?;
         let folder = Folder::new(fs, dir.as_ref()).with_sectors_of(options.parity_sector_bytes());
         recovery::repair(&folder, options, &go_on)
     }

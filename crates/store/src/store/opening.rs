@@ -24,6 +24,9 @@ impl Store {
         options: Options,
     ) -> Result<Self> {
         options.check()?;
+        if !options.read_only {
+            fs.ensure_locks_are_shared(dir.as_ref())?;
+        }
         let folder = Folder::new(fs, dir.as_ref()).read_only(options.read_only);
         let folder = folder.with_sectors_of(options.parity_sector_bytes());
         let Opened {

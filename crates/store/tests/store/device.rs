@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alloy_primitives::Bytes;
 use larkspur_simfs::{SimFs, StoreFile};
-use larkspur_store::{Error, Options, Position, Result, Store};
+use larkspur_store::{Error, FileSystem, Options, Position, Result, Store};
 use larkspur_trie::Proven;
 use rayon::prelude::*;
 
@@ -149,4 +149,26 @@ fn a_backup_of_a_copy_that_nobody_has_synced_is_durable() {
     let store = disk.open_store(Options { read_only: true, ..options() }).unwrap();
     store.reader().clone_to(Path::new("/backup")).unwrap();
     verify(&without_unsynced(&disk), "/backup").unwrap();
+}
+
+#[test]
+fn a_scrub_writes_back_or_reports_a_bad_sector_of_the_block_log_or_the_undo_log() {
+    let mut validator = crate::validator::Validator::new(World::sized(0, 60, 100), options());
+    (0..4).for_each(|_| validator.confirm(World::block));
+    let (disk, reader) = (&validator.disk, validator.store.reader());
+    let scrub = || reader.scrub_side_logs(|| true).unwrap();
+    assert!(scrub().is_empty());
+    for name in ["blocks.00000001", "undo.00000001"] {
+        let path = Path::new(SimFs::STORE).join(name);
+        let (file, sound) = (disk.open(&path).unwrap(), disk.read(&path));
+        file.sync().unwrap();
+        disk.flip_bit_under_cache(&path, 70);
+        assert!(scrub().is_empty());
+        file.drop_cache().unwrap();
+        assert!(disk.read(&path) == sound);
+
+        disk.flip_bit(&path, 70);
+        assert_eq!(scrub(), [name]);
+        disk.flip_bit(&path, 70);
+    }
 }

@@ -11,6 +11,7 @@ mod damaged_heals;
 mod deletions;
 mod device;
 mod downloads;
+mod ext4;
 mod folder;
 mod foreign_files;
 mod forgeries;

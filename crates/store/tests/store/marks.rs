@@ -42,7 +42,8 @@ fn harm_mark(disk: &SimFs, harm: usize) -> Option<()> {
         3..8 => disk.replace(mark, Some(disk.read(mark)[..COPIES_BYTES * (harm - 3) / 5].to_vec())),
         8..16 => disk.flip_bit(mark, COPIES_BYTES * (harm - 8) / 8),
         16 => disk.replace(mark, Some(disk.read(mark)[..COPIES_BYTES].to_vec())),
-        17 => disk.flip_bit(mark, len - 1),
+        // The end of its note. Zeros follow that.
+        17 => disk.flip_bit(mark, disk.read(mark).iter().rposition(|byte| *byte != 0)?),
         _ => return None,
     }
     Some(())

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
 use crate::validator::{self, Validator, code};
-use crate::world::{Summary, World, in_case, sweep_seeds};
+use crate::world::{World, in_case, sweep_seeds};
 
 const SECTOR_BYTES: usize = 4 << 10;
 
@@ -105,6 +105,40 @@ fn no_bad_sector_keeps_a_store_from_opening_with_its_root_after_a_stop_or_a_cras
             });
         }
     }
+}
+
+/// A file system may put any of them side by side.
+#[test]
+fn no_bad_sector_of_a_file_together_with_one_of_its_parity_costs_the_root() {
+    let options = validator::options();
+    let mut validator = Validator::new(World::sized(0, 30, 0), options.clone());
+    for bytes in [1, 3_000, 9_000] {
+        validator = validator.restart().0;
+        validator.confirm_unsaved(|world| validator::deploy(world, &vec![1; bytes].into(), 1));
+    }
+    let (sound, head) = (validator.disk.copy(), validator.head.clone());
+    let sectors = sectors_in(&sound, SimFs::STORE, SECTOR_BYTES);
+    sectors.par_iter().filter(|(path, _)| is_log(path)).for_each(|(path, at)| {
+        let is_near = |(other, bytes): &&(PathBuf, Range<usize>)| {
+            sound.parity_of(path).contains(other) || (other == path && bytes.start == at.end)
+        };
+        for (other, other_at) in sectors.iter().filter(is_near) {
+            for harm in SectorHarm::ALL {
+                in_case(
+                    format_args!("{path:?}, {at:?}, {other:?}, {other_at:?}, {harm:?}"),
+                    || {
+                        let disk = sound.copy();
+                        disk.harm_sector(path, at.clone(), harm);
+                        disk.harm_sector(other, other_at.clone(), harm);
+                        assert_eq!(
+                            disk.open_store(options.clone()).unwrap().audit(|_| {}).unwrap().header,
+                            head
+                        );
+                    },
+                );
+            }
+        }
+    });
 }
 
 #[test]
@@ -273,7 +307,7 @@ fn the_parity_of_another_store_or_of_a_twin_mends_nothing() {
         store.write(&Proven::from_codes(vec![vec![byte; len].into()])).unwrap();
         store.close().unwrap();
     };
-    for (is_twin, len) in [(false, 100), (false, 5_000), (true, 5_000), (true, 20_000)] {
+    for (is_twin, len) in [(false, 100), (false, 5_000), (true, 9_000), (true, 20_000)] {
         let ours = SimFs::default();
         write(&ours, 0, 1);
         let mut theirs = ours.copy();
@@ -305,10 +339,18 @@ fn the_parity_of_another_store_or_of_a_twin_mends_nothing() {
     }
 }
 
-/// Its header and its records are all in that sector, so nothing else in the file tells its parity from a twin's.
+/// Parity alone gives all of such a file, so nothing in the file tells its parity from a twin's.
 #[test]
-fn the_parity_of_a_twin_costs_no_confirmed_block_in_a_file_of_one_sector() {
-    let confirm = |validator: &mut Validator, nonce| {
+fn the_parity_of_a_twin_costs_no_confirmed_block_in_a_file_of_one_or_two_sectors() {
+    (1..=2).for_each(check_parity_of_twin);
+}
+
+fn check_parity_of_twin(sectors: usize) {
+    let confirm = |validator: &mut Validator, nonce: u64| {
+        if sectors == 2 {
+            let code = nonce.to_be_bytes().repeat(600).into();
+            return validator.confirm(|world| validator::deploy(world, &code, 1));
+        }
         let state = AccountState { nonce, balance: U256::ZERO, code_hash: EMPTY_CODE };
         validator.confirm(|world| world.set(&[(B256::repeat_byte(1), Some(state))], &[]));
     };
@@ -328,14 +370,20 @@ fn the_parity_of_a_twin_costs_no_confirmed_block_in_a_file_of_one_sector() {
         for goes_on in [false, true] {
             let ((ours, path), (theirs, _)) = (twin(2_000, goes_on), twin(nonce, goes_on));
             let size = ours.disk.size(&path);
-            assert!(size <= ours.options.parity_sector_bytes());
-            for harm in SectorHarm::ALL {
+            assert_eq!(size.div_ceil(ours.options.parity_sector_bytes()), sectors);
+            for (harm, bad) in
+                SectorHarm::ALL.into_iter().flat_map(|it| (0..sectors).map(move |bad| (it, bad)))
+            {
                 in_case(format_args!("nonce {nonce}, goes on: {goes_on}, {harm:?}"), || {
                     let disk = ours.disk.copy();
                     for parity in theirs.disk.parity_of(&path) {
                         disk.replace(&parity, Some(theirs.disk.read(&parity)));
                     }
-                    disk.harm_sector(&path, 0..size, harm);
+                    disk.harm_sector(
+                        &path,
+                        bad * SECTOR_BYTES..size.min((bad + 1) * SECTOR_BYTES),
+                        harm,
+                    );
                     ours.assert_has_confirmed_root(&validator::recover(&disk, &ours.options, None));
                 });
             }
@@ -376,26 +424,129 @@ fn parity_that_is_made_after_the_damage_does_not_hide_the_damage() {
     assert!(matches!(damage, Error::Damaged(_)) && reader.scrub(|| true).is_err());
 }
 
+/// The block is not saved, so only parity can bring a sector back.
 #[test]
-fn a_disk_with_room_for_a_write_and_none_for_its_parity_takes_the_write_and_protects_it_later() {
-    let write = |store: &mut Store, seed| {
-        store.write(&Proven::from_codes(vec![code(seed)])).unwrap();
-        store.reader().checkpoint().unwrap();
-    };
-    let path = Path::new("/state/00000001.log");
+fn no_root_is_declared_without_its_parity_however_little_room_the_disk_has() {
     let options = Options { file_bytes: 1 << 20, ..options() };
-    let [roomy, short] = [(); 2].map(|()| SimFs::default());
-    let mut stores = [&roomy, &short].map(|disk| disk.open_store(options.clone()).unwrap());
-    write(&mut stores[0], 0);
-    let write_bytes = roomy.size(path) - short.size(path);
-    short.set_capacity(Some(short.used_bytes() + write_bytes as u64 + 100));
-    write(&mut stores[1], 0);
+    let commit = |spare_bytes: u64| {
+        let (mut world, disk) = (World::sized(0, 4, 0), SimFs::default());
+        let mut store = world.import(&disk, options.clone());
+        let block = validator::deploy(&mut world, &vec![7; 600_000].into(), 1);
+        disk.hide_capacity();
+        disk.set_capacity(Some(disk.used_bytes() + 600_000 + spare_bytes));
+        let is_committed = store.commit(store.prepare(&[block]).unwrap(), world.header()).is_ok();
+        drop(store);
+        // An opening finds a write that has failed only for its parity.
+        let is_declared = disk.open_store(options.clone()).unwrap().head() == Some(world.header());
+        assert!(is_declared || !is_committed);
+        if is_declared {
+            let disk = without_unsynced(&disk);
+            let largest =
+                disk.files().into_iter().filter(|it| is_log(it)).max_by_key(|it| disk.size(it));
+            let sector = 100 * SECTOR_BYTES..101 * SECTOR_BYTES;
+            disk.harm_sector(&largest.unwrap(), sector, SectorHarm::Zeros);
+            assert_eq!(disk.open_store(options.clone()).unwrap().head(), Some(world.header()));
+        }
+        is_committed
+    };
+    let outcomes: Vec<_> =
+        (0..40).into_par_iter().map(|step| in_case(step, || commit(step * 2_000))).collect();
+    assert!(outcomes.contains(&true) && outcomes.contains(&false));
+}
 
-    short.set_capacity(None);
-    stores[1].reader().scrub_parity(|| true).unwrap();
-    let disk = without_unsynced(&short);
-    disk.harm_sector(path, SECTOR_BYTES..2 * SECTOR_BYTES, SectorHarm::Unreadable);
-    assert_eq!(Summary::of(&disk.open_store(options).unwrap()), Summary::of(&stores[0]));
+#[test]
+fn a_backup_that_succeeds_on_a_short_disk_has_its_parity_and_its_vows() {
+    let mut validator = Validator::new(World::sized(0, 4, 0), options());
+    validator.confirm(World::block);
+    let back_up = |room_bytes: Option<u64>| {
+        let disk = validator.disk.copy();
+        let store = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
+        let before = disk.used_bytes();
+        disk.set_capacity(room_bytes.map(|bytes| before + bytes));
+        store.reader().clone_to(Path::new("/backup")).ok()?;
+        Some((disk.all_files(), disk.used_bytes() - before))
+    };
+    let (names, bytes) = back_up(None).unwrap();
+    for room_bytes in (0..bytes).step_by(50) {
+        assert!(back_up(Some(room_bytes)).is_none_or(|(it, _)| it == names), "{room_bytes} bytes");
+    }
+}
+
+/// Every file that has a header, and whose first sector a disk could give in place of another's.
+fn first_sectors(disk: &SimFs) -> Vec<Vec<u8>> {
+    let files = disk.files().into_iter().filter(|path| is_protected(path));
+    let first = |bytes: Vec<u8>| bytes[..bytes.len().min(options().parity_sector_bytes())].to_vec();
+    Vec::from_iter(files.map(|path| first(disk.read(&path))))
+}
+
+#[test]
+fn a_first_sector_that_is_another_files_or_an_earlier_stores_is_mended() {
+    let validator = aged(0);
+    let earlier = SimFs::default();
+    // The salt is drawn by the count of calls.
+    earlier.list(Path::new("/")).unwrap();
+    let mut world = World::sized(0, 60, 400);
+    let mut store = world.import(&earlier, options());
+    let mut strays = first_sectors(&validator.disk);
+    let own_strays = strays.len();
+    while !earlier
+        .files()
+        .contains(&validator.disk.files().into_iter().rfind(|it| is_log(it)).unwrap())
+    {
+        world.follow(&mut store).unwrap();
+    }
+    strays.extend(first_sectors(&earlier));
+    strays.push(earlier.read(Path::new("/state/mark")));
+    let mut paths = validator.disk.files();
+    paths.retain(|path| is_protected(path) || path.ends_with("mark"));
+    paths.par_iter().for_each(|path| {
+        for (at, stray) in strays.iter().enumerate() {
+            let (disk, sound) = (validator.disk.copy(), validator.disk.read(path));
+            let len = stray.len().min(sound.len()).min(options().parity_sector_bytes());
+            disk.open(path).unwrap().rewrite(&stray[..len], 0).unwrap();
+            in_case(format_args!("{path:?}, sector {at}"), || {
+                // Any header of this store could be that of `index`, which a repair makes again.
+                if path.ends_with("index") && at < own_strays {
+                    return validator.assert_has_confirmed_root(&validator::recover(
+                        &disk,
+                        &options(),
+                        None,
+                    ));
+                }
+                validator.assert_has_confirmed_root(&disk.open_store(options()).unwrap());
+                assert!(path.ends_with("mark") || disk.read(path) == sound);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_command_mends_a_bad_sector_in_a_file_that_the_node_has_removed_since() {
+    let validator = aged(0);
+    let files = protected_sectors(&validator.disk, SimFs::STORE);
+    files.par_iter().filter(|(path, _)| is_log(path)).for_each(|(path, at)| {
+        let disk = validator.disk.copy();
+        let store = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
+        disk.harm_sector(path, at.clone(), SectorHarm::Zeros);
+        disk.all_files().iter().for_each(|path| disk.remove(path).unwrap());
+        in_case(format_args!("{path:?}, {at:?}"), || {
+            validator.assert_has_confirmed_root(&store);
+            assert_eq!(store.reader().files_without_parity(), Ok(Vec::new()));
+        });
+    });
+}
+
+/// The writer has that name from just before it replaces the index until just after.
+#[test]
+fn a_scrub_that_gives_up_on_the_index_leaves_the_parity_that_the_writer_has_prepared() {
+    let validator = aged(0);
+    let disk = validator.disk.copy();
+    let store = disk.open_store(options()).unwrap();
+    let (index, next) = (Path::new("/state/index"), Path::new("/state/index.parity.next"));
+    disk.make_unreadable(index, 100..101);
+    disk.replace(next, Some(vec![1; 100]));
+    store.reader().make_parity(|| true).unwrap();
+    assert_eq!(disk.parity_of(index), [next]);
 }
 
 #[test]

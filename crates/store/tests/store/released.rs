@@ -9,8 +9,8 @@ use std::process::Command;
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{Block, TrustedHeader};
-use larkspur_simfs::{SimFs, StoreFile};
-use larkspur_store::{Error, FORMAT, FileSystem, Gaps, Options, Store};
+use larkspur_simfs::{SectorHarm, SimFs, StoreFile};
+use larkspur_store::{Error, FORMAT, FileSystem, Gaps, Options, ParityCheck, Store};
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
@@ -139,6 +139,31 @@ fn for_each_of(names: &[&str], check: impl Fn(&Released, &str) + Sync) {
     });
 }
 
+#[test]
+fn parity_of_format_13_mends_any_bad_sector_until_the_scrub_has_replaced_it() {
+    let released = Released::unpack(13);
+    let (sound, path) = (released.disk("complete"), Path::new("/state/00000001.log"));
+    let sectors = crate::parity::sectors_in(&sound, SimFs::STORE, 4096);
+    for (path, at) in sectors.iter().filter(|(path, _)| crate::crashes::is_log(path)) {
+        let disk = sound.copy();
+        disk.harm_sector(path, at.clone(), SectorHarm::Unreadable);
+        in_case(format_args!("{path:?}, {at:?}"), || {
+            open("complete", &disk).audit(|_| {}).unwrap()
+        });
+    }
+
+    // The parity of a store with the usual options has sectors of 4 KiB.
+    let open = || sound.open_store(Options { network: 9, ..Options::default() }).unwrap();
+    let store = open();
+    assert_eq!(store.check_parity(), Ok(ParityCheck::default()));
+    store.reader().make_parity(|| true).unwrap();
+    drop(store);
+    for path in [path.into(), path.with_added_extension("parity")] {
+        sound.harm_sector(&path, 0..4096, SectorHarm::Zeros);
+    }
+    assert_eq!(open().audit(|_| {}).unwrap().header, released.header(4));
+}
+
 fn for_each_folder(check: impl Fn(&Released, &str) + Sync) {
     for_each_of(&[&WITH_ROOT[..], &WITHOUT_ROOT].concat(), check);
 }
@@ -148,7 +173,10 @@ fn load(dir: &Path) -> SimFs {
     let disk = SimFs::default();
     disk.create_dir(Path::new(SimFs::STORE)).unwrap();
     disk.sync_dir(Path::new("/")).unwrap();
-    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+    // Each file comes before its parity, which replacing the file would remove.
+    let mut entries = Vec::from_iter(fs::read_dir(dir).unwrap().map(Result::unwrap));
+    entries.sort_by_key(fs::DirEntry::file_name);
+    for entry in entries {
         let path = Path::new(SimFs::STORE).join(entry.file_name());
         disk.replace(&path, Some(fs::read(entry.path()).unwrap()));
     }

@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use alloy_primitives::Bytes;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use rayon::prelude::*;
@@ -74,6 +75,50 @@ fn needed_sectors(validator: &Validator) -> Vec<(PathBuf, Range<usize>)> {
         in_outage(validator, &validator.disk.copy(), (path, bytes.clone()), true).has_lost_records()
     });
     sectors
+}
+
+#[test]
+fn a_root_that_a_root_source_has_named_comes_back_with_any_sector_that_has_been_dropped() {
+    let (mut world, sound) = (World::sized(0, 100, 400), SimFs::default());
+    let options = Options { file_bytes: 16_000, ..options() };
+    let mut store = world.import(&sound, options.clone());
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    assert!(!world.header().is_signed());
+    sectors_since(&sound, &[]).par_iter().for_each(|(path, bytes)| {
+        for is_running in [false, true] {
+            in_case(format_args!("{path:?}, {bytes:?}, running: {is_running}"), || {
+                let disk = sound.copy();
+                let running = is_running.then(|| disk.open_store(options.clone()).unwrap());
+                disk.make_unreadable(path, bytes.clone());
+                let mut store = recover(&disk, &options, running);
+                while store.maintain().unwrap() {}
+                if disk.files().contains(path) {
+                    disk.make_unreadable(path, 0..0);
+                }
+                let store = recover(&disk, &options, Some(store));
+                assert_eq!(store.audit(|_| {}).unwrap().header, world.header());
+            });
+        }
+    });
+}
+
+#[test]
+fn the_root_comes_back_with_a_sector_though_more_garbage_in_its_file_has_gone_bad_since() {
+    let mut validator = Validator::new(World::sized(0, 4, 0), options()).restart().0;
+    let garbage = Bytes::from([code(1), code(2), code(3)].concat());
+    validator.confirm_unsaved(|world| deploy(world, &garbage, 1));
+    validator.confirm_unsaved(|world| deploy(world, &code(0), 1));
+    let disk = validator.disk.copy();
+    let path = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+    let place =
+        |code: &[u8]| disk.read(&path).windows(code.len()).position(|it| it == code).unwrap();
+    let (needed, unneeded) = (place(&code(0)) + 5_000, place(&garbage));
+    let store = in_outage(&validator, &disk, (&path, needed..needed + 1), false);
+    assert!(store.head().as_ref() != Some(&validator.head));
+    drop(store);
+    disk.make_unreadable(&path, 0..0);
+    disk.flip_bit(&path, unneeded);
+    validator.assert_has_confirmed_root(&recover(&disk, &validator.options, None));
 }
 
 #[test]

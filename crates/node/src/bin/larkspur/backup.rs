@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use larkspur::{DataDir, Forks, LastRun, supervisor, sync_name};
+use larkspur::{DataDir, DataDirError, Forks, LastRun, supervisor, sync_name};
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Detached, LOCK_FILE, Options, OsFileSystem, Store};
+use larkspur_store::{Detached, LOCK_FILE, Lock, Options, OsFileSystem, Store};
 
 use crate::archive::Files;
 use crate::extras;
@@ -37,7 +37,7 @@ pub(crate) fn main(Args { source, to }: &Args) -> Result<()> {
     let name = to.display();
     let head = source.with(|store| {
         ensure_has_newest_state(store)?;
-        into_new_folder(to, |to| copy(store, &source.datadir(), to, check))
+        into_new_folder(to, DataDir::lock, |to| copy(store, &source.datadir(), to, check))
             .with_context(|| format!("cannot copy to {name}"))
     })?;
     crate::print(describe(name, head))
@@ -104,9 +104,10 @@ impl Drop for Scratch {
     }
 }
 
-/// Has `fill` give a store to the data folder at `path`, which must have none, and which is locked meanwhile.
+/// Has `fill` give a store to the data folder at `path`, which must have none, and whose `lock` is held meanwhile.
 pub(crate) fn into_new_folder<T>(
     path: &Path,
+    lock: fn(&DataDir) -> Result<Lock, DataDirError>,
     fill: impl FnOnce(&DataDir) -> Result<T>,
 ) -> Result<T> {
     let to = DataDir::from(path);
@@ -116,7 +117,7 @@ pub(crate) fn into_new_folder<T>(
     };
     has_no_store()?;
     let is_new = !path.exists();
-    let lock = to.lock()?;
+    let lock = lock(&to)?;
     let filled = has_no_store().and_then(|()| fill(&to));
     drop(lock);
     if filled.is_err() && is_new {
@@ -155,6 +156,7 @@ pub(crate) fn copy(
     let clean_up = || {
         fs::remove_file(&validators).ok();
         fs::remove_file(to.forks()).ok();
+        fs::remove_file(to.last_run()).ok();
         fs::remove_dir_all(&draft).ok();
     };
     clean_up();
@@ -164,10 +166,10 @@ pub(crate) fn copy(
         copy_validators(from, to)?;
         LastRun::of(from)?.save(to)?;
         Forks::pass_on(from, to)?;
-        Ok(fs::rename(&draft, to.state())?)
+        fs::rename(&draft, to.state())?;
+        Ok(sync_name(&to.state()).inspect_err(|_| drop(fs::rename(to.state(), &draft)))?)
     };
     write().inspect_err(|_| clean_up())?;
-    sync_name(&to.state())?;
     if let Some(head) = store.head() {
         extras::save(&head, from, to);
     }

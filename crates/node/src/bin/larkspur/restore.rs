@@ -37,7 +37,7 @@ pub(crate) fn main(Args { from, datadir }: &Args) -> Result<()> {
         ensure!(!from.is_dir(), "{} is a folder; copy it with `larkspur backup`", from.display());
         Box::new(File::open(from).with_context(|| format!("cannot read {}", from.display()))?)
     };
-    let head = backup::into_new_folder(datadir, |to| {
+    let head = backup::into_new_folder(datadir, DataDir::lock_for_node, |to| {
         let unpacked = Scratch::make(to.scratch("restore"))?;
         let unpacked: &DataDir = &unpacked.0;
         archive::unpack(input, unpacked.path())?;

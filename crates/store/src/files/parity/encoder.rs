@@ -46,7 +46,7 @@ impl Encoder {
         let mut done = 0;
         while done < len {
             if self.heading.len == stripe_bytes {
-                self.heading.put_entry(&self.buffer, &mut self.entries);
+                self.heading.put_entry(&self.heading.parts(&self.buffer), &mut self.entries);
                 self.heading.stripe += 1;
                 self.heading.len = 0;
                 self.growing = Growing::default();
@@ -76,7 +76,7 @@ impl Encoder {
     pub(super) fn open_entry(&mut self, is_last: bool) -> Vec<u8> {
         let mut entry = Vec::new();
         let heading = Heading { is_last, ..self.heading };
-        self.growing.put_entry(&heading, &self.buffer[..heading.len], &mut entry);
+        heading.put_entry(&self.growing.parts(&heading, &self.buffer[..heading.len]), &mut entry);
         entry
     }
 }

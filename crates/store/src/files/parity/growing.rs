@@ -1,15 +1,12 @@
 //! The entries of a stripe that grows. Each sync needs one, and should cost only the bytes that are new.
 //!
 //! The code transforms each two rows of a column by themselves, adds the results up, and transforms the sum. So the sum
-//! over the rows that are complete can be kept, until the stripe gets another column. The entries are those of
-//! [`Heading::put_entry`], bit for bit.
+//! over the rows that are complete can be kept, until the stripe gets another column. The parts are those of
+//! [`Heading::parts`], bit for bit.
 
 use reed_solomon_simd::engine::{DefaultEngine, Engine, ShardsRefMut, utils::xor};
 
-use super::stripe::{Heading, PARITY_SECTORS, checksum};
-
-/// The code works on parts of this size.
-const LANE_BYTES: usize = 64;
+use super::stripe::{Heading, LANE_BYTES, PARITY_SECTORS, Parts, checksum};
 
 /// What is kept of the start of one stripe.
 #[derive(Clone, Default)]
@@ -24,12 +21,12 @@ pub(super) struct Growing {
 }
 
 impl Growing {
-    /// Appends to `out` the entry of the stripe that has `bytes`. They must begin with those of the last call.
-    pub(super) fn put_entry(&mut self, heading: &Heading, bytes: &[u8], out: &mut Vec<u8>) {
+    /// The parts of the stripe that has `bytes`. They must begin with those of the last call.
+    pub(super) fn parts(&mut self, heading: &Heading, bytes: &[u8]) -> Parts {
         let sector_bytes = heading.sector_bytes;
         // A lone sector has another code.
         if bytes.len() <= sector_bytes || !sector_bytes.is_multiple_of(LANE_BYTES) {
-            return heading.put_entry(bytes, out);
+            return heading.parts(bytes);
         }
         let lanes = sector_bytes / LANE_BYTES;
         let columns = heading.columns();
@@ -47,7 +44,7 @@ impl Growing {
             let mut sum = ShardsRefMut::new(PARITY_SECTORS, lanes, sum);
             engine.fft(&mut sum, 0, PARITY_SECTORS, PARITY_SECTORS, 0);
         }
-        heading.put_parts(&whole.checksums, whole.sums.as_flattened(), out);
+        Parts { checksums: whole.checksums, parity: whole.sums.into_flattened() }
     }
 
     /// Takes the next [`PARITY_SECTORS`] `rows` of all columns. What they lack counts as zeros.
@@ -93,7 +90,8 @@ mod tests {
                 let entry = encoder.open_entry(false);
                 let heading = Heading::decode(&entry).unwrap();
                 let mut expected = Vec::new();
-                heading.put_entry(&file[heading.bytes().start as usize..end], &mut expected);
+                let parts = heading.parts(&file[heading.bytes().start as usize..end]);
+                heading.put_entry(&parts, &mut expected);
                 assert!(entry == expected, "sectors of {sector_bytes} bytes, up to {end}");
             }
         }

@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tracing::warn;
 
+use super::entry::Entry;
 use super::stored::{Look, Parity};
-use super::stripe::Entry;
 use crate::Result;
 use crate::files::{File, Folder};
 

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use super::names::{WHOLE, if_found, with_suffix};
+use crate::Result;
 use crate::files::{File, Folder, Name};
-use crate::{Error, Result};
 
 /// Opens the mirror of `file`, if it has one.
 pub(in crate::files) fn open_mirror(file: &dyn File) -> Result<Option<Arc<dyn File>>> {
@@ -15,20 +15,16 @@ pub(in crate::files) fn open_mirror(file: &dyn File) -> Result<Option<Arc<dyn Fi
 }
 
 impl Folder {
-    /// Durably gives the new file `name` a mirror with `bytes`, unless the disk is full.
+    /// Durably gives the new file `name` a mirror with `bytes`.
     pub(in crate::files) fn create_mirror(
         &self,
         name: Name,
         bytes: &[u8],
-    ) -> Result<Option<Arc<dyn File>>> {
-        let created = self.fs.create(&self.parity_path(name, WHOLE)).and_then(|mirror| {
-            mirror.write_at(bytes, 0)?;
-            mirror.sync().map(|()| mirror)
-        });
-        match created.map_err(Error::from) {
-            Err(Error::Full) => self.remove_parity(name).map(|()| None),
-            created => created.map(Some),
-        }
+    ) -> Result<Arc<dyn File>> {
+        let mirror = self.fs.create(&self.parity_path(name, WHOLE))?;
+        mirror.write_at(bytes, 0)?;
+        mirror.sync()?;
+        Ok(mirror)
     }
 
     pub(in crate::files) fn open_mirror_to_overwrite(

@@ -5,7 +5,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use super::stripe::parity_bytes;
+use super::stripe::Heading;
 use crate::Result;
 use crate::files::{File, Folder, Name};
 
@@ -18,12 +18,15 @@ pub(super) const TAILS: [&str; 2] = [".parity.a", ".parity.b"];
 /// Is about to replace all the others.
 pub(super) const NEXT: &str = ".parity.next";
 
+/// Is being made by the scrub, beside a writer that may need [`NEXT`] meanwhile. No mend reads it.
+pub(super) const DRAFT: &str = ".parity.draft";
+
 /// An entry moves only to a later one of these, so a reader that tries them in order meets it.
 pub(super) const SUFFIXES: [&str; 4] = [TAILS[0], TAILS[1], NEXT, WHOLE];
 
 /// The name of the file that a parity file with this `name` protects.
 pub(crate) fn protected_name(name: &str) -> Option<Name> {
-    let name = SUFFIXES.iter().find_map(|suffix| name.strip_suffix(suffix))?;
+    let name = SUFFIXES.iter().chain(&[DRAFT]).find_map(|suffix| name.strip_suffix(suffix))?;
     Name::parse(name).filter(Name::has_parity)
 }
 
@@ -51,7 +54,15 @@ impl Folder {
         let Some(parity) = if_found(self.fs.open(&self.parity_path(name, WHOLE)))? else {
             return Ok(false);
         };
-        Ok(parity.size()? == parity_bytes(bytes, self.sector_bytes))
+        let usual = Heading::first(self.sector_bytes);
+        let sizes =
+            [usual, Heading { is_format_13: true, ..usual }].map(|it| it.parity_bytes(bytes));
+        Ok(sizes.contains(&parity.size()?))
+    }
+
+    /// Whether the file `name` has a parity file, whatever is in that.
+    pub(crate) fn has_any_parity(&self, name: Name) -> Result<bool> {
+        Ok(self.fs.list(&self.dir)?.contains(&format!("{name}{WHOLE}")))
     }
 
     pub(super) fn remove_parity_files(&self, name: Name, suffixes: &[&str]) -> Result<()> {
@@ -64,7 +75,7 @@ impl Folder {
 
     /// Removes all parity of the file `name`.
     pub(in crate::files) fn remove_parity(&self, name: Name) -> Result<()> {
-        self.remove_parity_files(name, &SUFFIXES)
+        self.remove_parity_files(name, &[&SUFFIXES[..], &[DRAFT]].concat())
     }
 
     /// Renames a file and its parity. At every moment, the file that has the name `to` has its own parity.
@@ -77,19 +88,21 @@ impl Folder {
         self.sync()?;
         self.fs.rename(&self.path(from), &self.path(to))?;
         self.sync()?;
-        self.adopt_next_parity(to)?;
+        if !self.adopt_parity(to, NEXT)? {
+            self.remove_parity(to)?;
+        }
         self.remove_parity(from)
     }
 
-    /// Leaves the file `name` with just the parity that was prepared for it, if any.
-    pub(in crate::files) fn adopt_next_parity(&self, name: Name) -> Result<()> {
-        let (next, whole) = (self.parity_path(name, NEXT), self.parity_path(name, WHOLE));
+    /// Leaves the file `name` with just the parity that has this `suffix`. Returns false if there is none.
+    pub(super) fn adopt_parity(&self, name: Name, suffix: &str) -> Result<bool> {
+        let (next, whole) = (self.parity_path(name, suffix), self.parity_path(name, WHOLE));
         if if_found(self.fs.rename(&next, &whole))?.is_none() {
-            return self.remove_parity(name);
+            return Ok(false);
         }
         self.sync()?;
         // A rename does nothing if both names are those of one file.
-        self.remove_parity_files(name, &[TAILS[0], TAILS[1], NEXT])
+        self.remove_parity_files(name, &[TAILS[0], TAILS[1], NEXT]).map(|()| true)
     }
 
     /// Lets the file `name` share the parity of `original`, of which it is a link. Without links it gets none.

@@ -8,22 +8,32 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::names::{SUFFIXES, WHOLE, if_found, with_suffix};
-use super::stripe::{Entry, HEADING_BYTES, Heading, Label};
+use super::entry::Entry;
+use super::names::{SUFFIXES, TAILS, WHOLE, if_found, with_suffix};
+use super::stripe::{HEADING_BYTES, Heading, Label};
 use crate::files::retry::FailedRead;
 use crate::files::{
-    Cache, File, FileSystem, Folder, Header, Name, OnDevice, Part, read_either_way,
+    Cache, File, FileSystem, Folder, Header, Name, OnDevice, Part, SECTOR_BYTES, read_either_way,
 };
 use crate::{Error, Result};
 
-/// Where the parity of an open file is. No parity file is kept open, since only a bad sector needs one.
+/// Where the parity of an open file is. A writer opens it by name, and only for a bad sector.
 pub struct Parity {
     pub(super) fs: Arc<dyn FileSystem>,
     /// The path and the name of the protected file.
     pub(super) path: PathBuf,
     pub(super) name: Name,
+    /// Its files as they were when the protected file was opened, each with its suffix, if another process may remove them.
+    held: Vec<(&'static str, Arc<dyn File>)>,
     /// The offsets of the sectors that have been mended and not written back.
     pub(super) still_bad: Mutex<BTreeSet<u64>>,
+}
+
+impl Parity {
+    /// The name of the protected file.
+    pub(in crate::files) fn name(&self) -> Name {
+        self.name
+    }
 }
 
 impl std::fmt::Debug for Parity {
@@ -42,12 +52,34 @@ impl Protected {
     /// `file` has the name `name` in `folder`. A view of a folder may show a file under another name than its own, so
     /// a file that knows its parity already is left as it is.
     pub(in crate::files) fn of(folder: &Folder, name: Name, file: Arc<dyn File>) -> Arc<dyn File> {
+        Self::holding(folder, name, file, Vec::new())
+    }
+
+    fn holding(
+        folder: &Folder,
+        name: Name,
+        file: Arc<dyn File>,
+        held: Vec<(&'static str, Arc<dyn File>)>,
+    ) -> Arc<dyn File> {
         if !name.has_parity() || file.parity().is_some() {
             return file;
         }
         let (fs, path) = (folder.fs.clone(), folder.path(name));
-        Arc::new(Self { file, parity: Parity { fs, path, name, still_bad: Mutex::default() } })
+        Arc::new(Self {
+            file,
+            parity: Parity { fs, path, name, held, still_bad: Mutex::default() },
+        })
     }
+}
+
+/// An open parity file.
+struct ParityFile {
+    file: Arc<dyn File>,
+    size: u64,
+    /// Whether it has just one entry, of any stripe.
+    is_tail: bool,
+    /// The kinds of entries that it may have, likeliest first. Its first sector may be bad, and is only a hint.
+    kinds: Vec<Heading>,
 }
 
 /// One look at a file and its parity. A read that fails only makes it find less, and is noted.
@@ -91,72 +123,110 @@ impl<'a> Look<'a> {
         None
     }
 
-    /// A parity file, and the heading of its first entry.
-    fn open(&mut self, suffix: &str) -> Option<(Arc<dyn File>, Heading)> {
-        let opened = if_found(self.parity.fs.open(&with_suffix(&self.parity.path, suffix)));
-        let file = OnDevice::of(&self.note(opened)??);
-        if self.note(file.size())? < HEADING_BYTES as u64 {
-            return None;
+    /// The parity files with this `suffix`: the one that has the name now, and the one that is held.
+    fn open(&mut self, suffix: &str) -> Vec<ParityFile> {
+        let Parity { fs, path, held, .. } = self.parity;
+        let named = self.note(if_found(fs.open(&with_suffix(path, suffix)))).flatten();
+        let held = held.iter().filter(|(it, _)| *it == suffix).map(|(_, file)| file);
+        let mut files = Vec::new();
+        for file in named.iter().chain(held).map(OnDevice::of) {
+            let Some(size) = self.note(file.size()).filter(|size| *size > 0) else { continue };
+            let hint = self.read_from(&file, 0, HEADING_BYTES).and_then(|it| Heading::decode(&it));
+            let usual = Heading::first(self.folder.sector_bytes);
+            let mut kinds = Vec::from_iter(hint);
+            for kind in [usual, Heading { is_format_13: true, ..usual }] {
+                if hint.is_none_or(|hint| hint.full_entry_bytes() != kind.full_entry_bytes()) {
+                    kinds.push(kind);
+                }
+            }
+            files.push(ParityFile { file, size, is_tail: TAILS.contains(&suffix), kinds });
         }
-        let first = Heading::decode(&self.read_from(&file, 0, HEADING_BYTES)?)?;
-        Some((file, first))
+        files
     }
 
-    /// The entry for `stripe` in a parity file that begins with `first`, if it is intact and of this file.
-    fn entry(&mut self, (file, first): &(Arc<dyn File>, Heading), stripe: u64) -> Option<Entry> {
-        let offset = stripe.checked_sub(first.stripe)? * first.full_entry_bytes();
-        let heading = Heading::decode(&self.read_from(file, offset, HEADING_BYTES)?)?;
-        let entry = Entry::open(self.read_from(file, offset, heading.entry_bytes())?)?;
-        let is_in_place = heading.stripe == stripe && heading.sector_bytes == first.sector_bytes;
-        (is_in_place && self.is_own(&entry.heading.label)).then_some(entry)
+    /// The entries of this file for `stripe`, if those of `parity` are of this `kind`.
+    fn entries(&mut self, parity: &ParityFile, kind: &Heading, stripe: u64) -> Vec<Entry> {
+        let start = if parity.is_tail { 0 } else { stripe * kind.full_entry_bytes() };
+        let end = parity.size.min(start + kind.full_entry_bytes());
+        let mut entries = Entry::all_in(&self.read_or_zeros(&parity.file, start..end));
+        entries.retain(|Entry { heading, .. }| {
+            heading.stripe == stripe
+                && heading.sector_bytes == kind.sector_bytes
+                && self.is_own(&heading.label)
+        });
+        entries
     }
 
-    /// Whether `label` is the file's header. If that header is lost, the label must fit the file's name and its store.
+    /// These `bytes` of a parity file, with zeros for each sector that cannot be read.
+    fn read_or_zeros(&mut self, file: &Arc<dyn File>, bytes: Range<u64>) -> Vec<u8> {
+        let len = bytes.end.saturating_sub(bytes.start) as usize;
+        if len == 0 {
+            return Vec::new();
+        }
+        self.read_from(file, bytes.start, len).unwrap_or_else(|| {
+            let mut all = Vec::new();
+            while all.len() < len {
+                let offset = bytes.start + all.len() as u64;
+                let step = (len - all.len()).min(SECTOR_BYTES - offset as usize % SECTOR_BYTES);
+                all.extend(self.read_from(file, offset, step).unwrap_or_else(|| vec![0; step]));
+            }
+            all
+        })
+    }
+
+    /// Whether `label` is the file's header. If the header is lost, or does not fit the file's name and its store, then
+    /// the label must fit them.
     fn is_own(&mut self, label: &Label) -> bool {
         let intact = |bytes: &Label| Header::decode(bytes).ok().flatten();
         let Some(label) = intact(label) else { return false };
-        let own = self.read(0..size_of::<Label>() as u64);
-        if let Some(own) = own.and_then(|bytes| intact(bytes.first_chunk()?)) {
-            return own == label;
-        }
-        if matches!(self.parity.name, Name::Log(number) if number.checked_sub(1) != Some(label.position.file))
-        {
-            return false;
+        let own = self.read(0..size_of::<Label>() as u64).and_then(|it| intact(it.first_chunk()?));
+        if own == Some(label) {
+            return true;
         }
         let mark = self.folder.mark_copies();
-        self.note(mark).is_some_and(|it| it.newest().is_none_or(|mark| mark.salt == label.salt))
+        let Some(mark) = self.note(mark) else { return false };
+        let fits = |header: Header| header.fits(self.parity.name, mark.salt());
+        fits(label) && !own.is_some_and(fits)
     }
 
     /// All entries that protect the byte at `offset`, longest first.
     pub(super) fn entries_at(&mut self, offset: u64) -> Vec<Entry> {
-        let mut entries = Vec::new();
+        let mut all = Vec::new();
         for suffix in SUFFIXES {
-            if let Some(opened) = self.open(suffix)
-                && let Some(entry) =
-                    self.entry(&opened, offset / opened.1.full_stripe_bytes() as u64)
-                && entry.heading.bytes().contains(&offset)
-            {
-                entries.push(entry);
+            for parity in self.open(suffix) {
+                let mut found = parity.kinds.iter().map(|kind| {
+                    self.entries(&parity, kind, offset / kind.full_stripe_bytes() as u64)
+                });
+                all.extend(found.find(|entries| !entries.is_empty()).unwrap_or_default());
             }
         }
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.heading.len));
-        entries
+        all.retain(|entry| entry.heading.bytes().contains(&offset));
+        all.sort_by_key(|entry| std::cmp::Reverse((entry.heading.len, entry.is_intact)));
+        all
     }
 
-    /// The heading of the last stripe, if the parity is that of the whole file.
-    fn last_heading(&mut self) -> Option<Heading> {
-        let opened = self.open(WHOLE)?;
-        let stripe = self.note(opened.0.size())?.checked_sub(1)? / opened.1.full_entry_bytes();
-        let last = self.entry(&opened, stripe)?.heading;
-        (last.is_last && last.bytes().end <= self.note(self.file.size())?).then_some(last)
+    /// The parity of the whole file, and the heading of its last entry, which is intact.
+    fn whole(&mut self) -> Option<(ParityFile, Heading)> {
+        let size = self.note(self.file.size())?;
+        for parity in self.open(WHOLE) {
+            let last = parity.kinds.iter().find_map(|kind| {
+                self.entries(&parity, kind, (parity.size - 1) / kind.full_entry_bytes()).pop()
+            });
+            if let Some(Entry { heading, is_intact: true, .. }) = last
+                && heading.is_last
+                && heading.bytes().end <= size
+            {
+                return Some((parity, heading));
+            }
+        }
+        None
     }
 
     fn is_all_right(&mut self, go_on: &dyn Fn() -> bool) -> Option<()> {
-        let last = self.last_heading()?;
-        let opened = self.open(WHOLE)?;
+        let (parity, last) = self.whole()?;
         // A stripe is twice what a scrub reads between two pauses.
         for stripe in (0..=last.stripe).take_while(|_| go_on() && go_on()) {
-            let entry = self.entry(&opened, stripe)?;
+            let entry = self.entries(&parity, &last, stripe).pop()?;
             if !entry.is_of(&self.read(entry.heading.bytes())?) {
                 return None;
             }
@@ -166,6 +236,19 @@ impl<'a> Look<'a> {
 }
 
 impl Folder {
+    /// Opens a file together with its parity, for a reader beside a writer that may remove both.
+    pub(in crate::files) fn open_with_parity(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
+        // A writer removes the parity last.
+        let mut held = Vec::new();
+        for suffix in SUFFIXES {
+            if let Some(file) = if_found(self.fs.open(&self.parity_path(name, suffix)))? {
+                held.push((suffix, file));
+            }
+        }
+        let file = if_found(self.fs.open(&self.path(name)))?;
+        Ok(file.map(|file| Protected::holding(self, name, file, held)))
+    }
+
     fn look<T: Default>(
         &self,
         file: &Arc<dyn File>,
@@ -178,7 +261,22 @@ impl Folder {
 
     /// How many bytes `file` had when it was ended, if it has parity for all of those. It reads one entry.
     pub(in crate::files) fn protected_bytes(&self, file: &Arc<dyn File>) -> Result<Option<u64>> {
-        self.look(file, |look| Some(look.last_heading()?.bytes().end))
+        self.look(file, |look| Some(look.whole()?.1.bytes().end))
+    }
+
+    /// Whether the parity of an ended `file` is of format 13.
+    pub(in crate::files) fn has_parity_of_format_13(&self, file: &Arc<dyn File>) -> Result<bool> {
+        self.look(file, |look| look.whole().is_some_and(|(_, last)| last.is_format_13))
+    }
+
+    /// Whether a sync has protected just the first `len` bytes of `file`, which are not zero.
+    pub(in crate::files) fn has_synced_parity(
+        &self,
+        file: &Arc<dyn File>,
+        len: u64,
+    ) -> Result<bool> {
+        let ends_there = |entry: &Entry| entry.is_intact && entry.heading.bytes().end == len;
+        self.look(file, |look| look.entries_at(len - 1).iter().any(ends_there))
     }
 
     /// Whether any entry protects the byte at `offset`, or a failed read may hide one.

@@ -1,6 +1,5 @@
 //! Writing parity beside a file, from the bytes in memory.
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -8,28 +7,19 @@ use std::thread::{self, JoinHandle};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::encoder::Encoder;
-use super::names::{NEXT, TAILS, WHOLE};
+use super::names::{DRAFT, NEXT, TAILS, WHOLE};
 use crate::files::{File, Folder, Name, Part, SECTOR_BYTES};
 use crate::{Error, Result};
 
 /// A queued append of this size is encoded on a thread of its own, while the writer works out the next.
 const THREAD_BYTES: usize = 1 << 20;
 
-/// Returns `None` if the disk is full.
-fn if_room<T>(result: io::Result<T>) -> Result<Option<T>> {
-    match result.map_err(Error::from) {
-        Err(Error::Full) => Ok(None),
-        result => result.map(Some),
-    }
-}
-
 /// The parity of a file that nobody relies on until all of it has been written.
 pub(crate) struct NewParity {
     folder: Folder,
     name: Name,
     suffix: &'static str,
-    /// It is given up, and removed, as soon as the disk is full.
-    file: Option<Arc<dyn File>>,
+    file: Arc<dyn File>,
     len: u64,
     encoder: Encoder,
 }
@@ -40,14 +30,20 @@ impl NewParity {
         Self::with_suffix(folder, name, WHOLE)
     }
 
-    /// For a file that keeps its old parity until [this is adopted](Folder::adopt_next_parity).
+    /// For a file that keeps its old parity until this is [adopted](Self::adopt). Only the writer may make it.
     pub(in crate::files) fn next(folder: &Folder, name: Name) -> Result<Self> {
         folder.remove_parity_files(name, &[NEXT])?;
         Self::with_suffix(folder, name, NEXT)
     }
 
+    /// The same for the scrub.
+    pub(in crate::files) fn draft(folder: &Folder, name: Name) -> Result<Self> {
+        folder.remove_parity_files(name, &[DRAFT])?;
+        Self::with_suffix(folder, name, DRAFT)
+    }
+
     fn with_suffix(folder: &Folder, name: Name, suffix: &'static str) -> Result<Self> {
-        let file = if_room(folder.fs.create(&folder.parity_path(name, suffix)))?;
+        let file = folder.fs.create(&folder.parity_path(name, suffix))?;
         let encoder = Encoder::new(folder.sector_bytes);
         Ok(Self { folder: folder.clone(), name, suffix, file, len: 0, encoder })
     }
@@ -59,34 +55,29 @@ impl NewParity {
         self.append(&entries)
     }
 
-    /// Makes it durable, and returns false if the disk had no room for it.
-    pub(crate) fn finish(&mut self) -> Result<bool> {
+    /// Makes it durable.
+    pub(crate) fn finish(&mut self) -> Result<()> {
         let entry = self.encoder.open_entry(true);
         self.append(&entry)?;
-        self.unless_full(|file| file.sync())?;
-        Ok(self.file.is_some())
+        Ok(self.file.sync()?)
+    }
+
+    /// Has it replace the file's old parity. Returns false if it has been removed with the file.
+    pub(in crate::files) fn adopt(self) -> Result<bool> {
+        self.folder.adopt_parity(self.name, self.suffix)
     }
 
     /// Removes what it has written.
-    pub(in crate::files) fn give_up(&mut self) -> Result<()> {
-        self.file = None;
+    pub(in crate::files) fn give_up(self) -> Result<()> {
         self.folder.remove_parity_files(self.name, &[self.suffix])
     }
 
     fn append(&mut self, entries: &[u8]) -> Result<()> {
-        if entries.is_empty() {
-            return Ok(());
+        if !entries.is_empty() {
+            self.file.write_at(entries, self.len)?;
+            self.len += entries.len() as u64;
         }
-        let offset = self.len;
-        self.len += entries.len() as u64;
-        self.unless_full(|file| file.write_at(entries, offset))
-    }
-
-    fn unless_full(&mut self, call: impl FnOnce(&dyn File) -> io::Result<()>) -> Result<()> {
-        match &self.file {
-            Some(file) if if_room(call(&**file))?.is_none() => self.give_up(),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 }
 
@@ -173,17 +164,17 @@ impl HeadParity {
     }
 
     /// Durably protects exactly the bytes that `appends` has taken. Bytes after those might not outlast a power cut,
-    /// and would then count as bad sectors. What a full disk refuses is left to the next sync.
+    /// and would then count as bad sectors.
     pub(in crate::files) fn sync(&self, mut appends: MutexGuard<'_, Appends>) -> Result<()> {
         let mut files = self.files.lock();
         let encoder = appends.encoder()?;
         files.waiting.extend(encoder.take_entries());
         let entry = encoder.open_entry(false);
         drop(appends);
-        if files.append_waiting()? && write_durably(&*files.tails[0].0, &entry, 0)? {
-            files.tails[0].1 = files.tails[0].1.max(entry.len() as u64);
-            files.tails.swap(0, 1);
-        }
+        files.append_waiting()?;
+        write_durably(&*files.tails[0].0, &entry, 0)?;
+        files.tails[0].1 = files.tails[0].1.max(entry.len() as u64);
+        files.tails.swap(0, 1);
         self.bytes.store(files.len + files.tails[0].1 + files.tails[1].1, Relaxed);
         Ok(())
     }
@@ -195,24 +186,26 @@ impl HeadParity {
         let encoder = appends.encoder()?;
         files.waiting.extend(encoder.take_entries());
         files.waiting.extend(encoder.open_entry(true));
-        if files.append_waiting()? {
-            self.folder.remove_parity_files(self.name, &TAILS)?;
+        match files.append_waiting() {
+            // The tails still protect all of the file, and the scrub finishes its parity.
+            Err(Error::Full) => Ok(()),
+            Err(error) => Err(error),
+            Ok(()) => self.folder.remove_parity_files(self.name, &TAILS),
+        }
+    }
+}
+
+impl Files {
+    fn append_waiting(&mut self) -> Result<()> {
+        if !self.waiting.is_empty() {
+            write_durably(&*self.whole, &self.waiting, self.len)?;
+            self.len += std::mem::take(&mut self.waiting).len() as u64;
         }
         Ok(())
     }
 }
 
-impl Files {
-    /// Returns false if the disk is full.
-    fn append_waiting(&mut self) -> Result<bool> {
-        if !self.waiting.is_empty() && write_durably(&*self.whole, &self.waiting, self.len)? {
-            self.len += std::mem::take(&mut self.waiting).len() as u64;
-        }
-        Ok(self.waiting.is_empty())
-    }
-}
-
-/// Returns false if the disk is full.
-fn write_durably(file: &dyn File, bytes: &[u8], offset: u64) -> Result<bool> {
-    Ok(if_room(file.write_at(bytes, offset).and_then(|()| file.sync()))?.is_some())
+fn write_durably(file: &dyn File, bytes: &[u8], offset: u64) -> Result<()> {
+    file.write_at(bytes, offset)?;
+    Ok(file.sync()?)
 }

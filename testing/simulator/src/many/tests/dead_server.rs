@@ -201,7 +201,7 @@ fn known_issue_a_crowd_that_is_killed_together_with_its_server_finishes() {
         });
         finished < 4
     };
-    let stranded = (1..=10).filter(is_stranded).count();
-    assert!(stranded <= 7, "it has become worse: {stranded} of 10");
+    let stranded = (1..=30).filter(is_stranded).count();
+    assert!(stranded <= 21, "it has become worse: {stranded} of 30");
     assert_eq!(stranded, 0, "they wait for the server");
 }
