@@ -1,6 +1,6 @@
 # A slow volume, shared among blocks, answers and compaction
 
-**Status: stands. The join is at 1.35 times its bound, and the aim is 1.2. The servers' lag got worse.**
+**Status: overturned in one part. Compaction no longer waits for answers, since the servers' lag got worse with it. The rest stands.**
 
 ## The problem
 

@@ -127,12 +127,6 @@ impl Folding {
             && room_bytes >= space.live_bytes() / LEAST_ROOM_DIVISOR
     }
 
-    /// Whether it is due, and would lose credit by waiting any longer.
-    pub(super) fn is_overdue(&self, writer: &Writer) -> bool {
-        let most_bytes = writer.space().compacted_together_bytes(writer.options());
-        self.is_due(writer) && self.credit_bytes >= most_bytes as i64
-    }
-
     /// Begins to fold some of the `removable` files, if any is worth it.
     pub(super) fn begin(&mut self, writer: &Writer, removable: Range<u32>) -> Option<Compaction> {
         let files = files_to_fold(writer, removable, LEAST_ROOM_DIVISOR, u64::MAX);

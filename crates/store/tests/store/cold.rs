@@ -100,13 +100,11 @@ fn deltas_are_folded_only_in_a_cold_store_that_can_then_hold_most_of_them() {
     }
 }
 
-/// Ages a cold store, with an answer before each block if it `serves`. It must keep its size limit throughout.
-fn aged_beside_answers(options: Options, serves: bool) -> Sizes {
+/// Ages a cold store, with an answer before each block. It must keep its size limit throughout.
+fn aged_beside_answers(options: Options) -> Sizes {
     let mut store = young(&SimFs::cold(), options);
     for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
-        if serves {
-            store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
-        }
+        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
         commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
         let used = store.reader().disk_use().unwrap();
         assert!(used.bytes <= used.limit_bytes, "{used:?}");
@@ -115,20 +113,9 @@ fn aged_beside_answers(options: Options, serves: bool) -> Sizes {
 }
 
 #[test]
-fn compaction_leaves_the_device_to_answers_until_the_size_limit_is_near() {
-    let garbage = |slack_bytes, serves| {
-        aged_beside_answers(Options { slack_bytes, ..options(0) }, serves).garbage
-    };
-    let (alone, beside_answers) = (garbage(128 << 20, false), garbage(128 << 20, true));
-    assert!(beside_answers > 2 * alone, "{beside_answers} for {alone}");
-    let near_limit = garbage(400_000, true);
-    assert!(near_limit < beside_answers / 2, "{near_limit} of {beside_answers}");
-}
-
-#[test]
 fn answers_that_never_end_do_not_keep_deltas_from_being_folded() {
-    let usual_bytes = aged_beside_answers(options(0), true).deltas;
-    let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000), true).deltas;
+    let usual_bytes = aged_beside_answers(options(0)).deltas;
+    let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000)).deltas;
     assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
 }
 
