@@ -92,9 +92,7 @@ type knownIssue struct {
 }
 
 // Each of these has a line under "Known issues" in the README, or in docs/known-issues.md.
-var knownIssues = []knownIssue{
-	{"upgrade-chunks", takesCallerBack, []string{"chunks"}, "a node of 0.1.0 or 0.2.0 turns away for 90 s a caller that has died in the middle of a large reply"},
-}
+var knownIssues []knownIssue
 
 func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {

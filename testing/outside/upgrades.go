@@ -144,14 +144,13 @@ func upgradeAmongChunks() {
 		}
 		nodes[i].id = nodes[i].keyOfFolder()
 	}
+	r := newRing(nodes)
 	for i, n := range nodes {
-		n.flags = append(n.flags, "--peer", nodes[(i+1)%len(nodes)].enode())
 		n.found(genesis)
 		if n.load(); i%2 == 0 {
 			n.loadLark2()
 		}
 	}
-	r := ring{nodes, map[*node]int64{}}
 	for round := range 4 * epochSize {
 		c.rewriteSlots(pick(520, 4500, 15_000))
 		pick(nodes...).hand(c, c.head().Number)
