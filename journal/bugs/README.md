@@ -225,6 +225,8 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [One large code stalled a crowd for a minute](sync/large-code-stalls-a-crowd.md)
 - [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
+- [A healing node was killed for memory, and then at every start](sync/heal-is-killed-for-memory.md)
+- [The headers of waiting blocks were not counted](sync/waiting-headers-pass-memory.md)
 - [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)
 - [A storage root that was wrong in memory outlasted the doubt](sync/doubt-keeps-a-wrong-storage-root.md)
 - [A refusal as the specification describes it counted as a lie](sync/empty-refusal-is-a-lie.md)

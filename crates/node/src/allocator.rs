@@ -52,7 +52,7 @@ impl Drop for NoSpareMemory {
     }
 }
 
-/// The part of `--memory` that the allocator may keep free, unless a store that is larger than the page cache has taken it.
+/// The part of `--memory` that the allocator may keep free, unless debts or a store that is larger than the page cache have taken it.
 pub(crate) struct SpareRoom {
     bytes: usize,
     taken: Option<NoSpareMemory>,

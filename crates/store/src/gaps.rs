@@ -63,6 +63,10 @@ impl Gaps {
             span.first = span.first.min(self.0[from].first);
             span.last = span.last.max(self.0[to - 1].last);
         }
+        if self.0.is_empty() {
+            // Each debt has gaps, and nearly all have one span.
+            self.0.reserve_exact(1);
+        }
         self.0.splice(from..to, [span]);
     }
 

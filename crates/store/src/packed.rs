@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Leaves, Proven, ProvenRange, ProvenSubtree, Span, Tree};
+use larkspur_trie::{EMPTY_CODE, Leaves, Proven, ProvenRange, ProvenSubtree, Span, Tree};
 
 use crate::Options;
 use crate::code::{NewCode, PackedCodes};
@@ -24,7 +24,10 @@ pub struct Packed {
     loose_slots: Leaves,
     codes: PackedCodes,
     bytes: usize,
-    possible_debts: usize,
+    /// How many of its accounts name storage that did not come with them.
+    absent_trees: usize,
+    /// The code that each of the others names, unless the store is known to have it.
+    named_codes: Vec<B256>,
 }
 
 /// All the leaves that a span has. A range of accounts includes the storage that lies inline in its pages.
@@ -76,7 +79,13 @@ impl Packed {
         let ProvenRange { tree, span, root, .. } = *range;
         let leaves = proven.leaves(tree);
         let links = Links::of(proven, range, options);
-        self.possible_debts += links.iter().filter(|it| it.may_be_owed()).count();
+        for link in &links {
+            if link.lacks_storage() {
+                self.absent_trees += 1;
+            } else if link.code != EMPTY_CODE {
+                self.named_codes.push(link.code);
+            }
+        }
 
         let mut segments = Vec::with_capacity(1);
         let mut bytes = leaves.bytes_at(range.at.clone());
@@ -158,9 +167,14 @@ impl Packed {
         self.bytes
     }
 
-    /// How many of its accounts name code, or storage that did not come with them.
+    /// How many of its accounts name code that the store may lack, or storage that did not come with them.
     pub fn possible_debts(&self) -> usize {
-        self.possible_debts
+        self.absent_trees + self.named_codes.len()
+    }
+
+    /// Notes that no account will owe a code that `is_stored`.
+    pub(crate) fn note_stored_codes(&mut self, is_stored: impl Fn(&B256) -> bool) {
+        self.named_codes.retain(|code| !is_stored(code));
     }
 
     /// Forgets the ranges that are no longer wanted. `wanted` is shown each, and its size.

@@ -42,6 +42,10 @@ const WAITING_BLOCKS_IN_LIMIT: usize = 3;
 /// one would be made in pieces, which is slower and can cost the held roots.
 const MERGED_DIVISOR: usize = 20;
 
+/// A heal may have one node under way for this many debts, and always enough for a request to each of two peers.
+const DEBTS_PER_SKETCH: usize = 5;
+const MIN_SKETCHED_NODES: usize = 2048;
+
 /// How an engine behaves.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -62,7 +66,8 @@ pub struct Config {
     pub saved_blocks_bytes: usize,
     /// A cap on the size of requests, below what peers' rates call for.
     pub max_request_bytes: usize,
-    /// No more accounts are asked for at this many debts, counting those that are on their way.
+    /// No more accounts are asked for at this many debts, counting those that are on their way. It also sizes a heal's
+    /// queues, so that all take about [`Self::DEBT_MEMORY_BYTES`] for each.
     pub max_debts: usize,
     /// Whether peers that speak lark/1 are asked for its ranges and code rather than snap/1's.
     pub packed: bool,
@@ -79,6 +84,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// The memory for each of [`Self::max_debts`].
+    pub const DEBT_MEMORY_BYTES: u64 = 2048;
+
     /// The default settings, with a random seed.
     pub fn new(network: Network) -> Self {
         Self {
@@ -91,7 +99,7 @@ impl Config {
             block_cache_bytes: 96 << 20,
             saved_blocks_bytes: larkspur_store::Options::default().saved_blocks_bytes(),
             max_request_bytes: usize::MAX,
-            // They take about 60 MB in all.
+            // This many keep the fastest link busy, and more would slow the writer.
             max_debts: 100_000,
             packed: true,
             roll_forward: RollForward::default(),
@@ -123,6 +131,12 @@ impl Config {
     /// How many bytes of blocks a follower applies together. Meanwhile as many more can be fetched.
     pub(crate) fn merged_bytes(&self) -> usize {
         (self.block_cache_bytes / MERGED_DIVISOR).min(MERGED_BYTES / 2)
+    }
+
+    /// The most nodes that a heal has sketched or asked for at once. A sketch takes up to a kilobyte, and each answer can
+    /// open 16 nodes or debts. The default is more nodes in a round trip of 100 ms than four cores can compare and write.
+    pub(crate) fn max_sketched_nodes(&self) -> usize {
+        (self.max_debts / DEBTS_PER_SKETCH).max(MIN_SKETCHED_NODES)
     }
 
     /// The cap that these settings put on every request.

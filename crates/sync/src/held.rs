@@ -16,6 +16,7 @@ pub(crate) struct Held {
     pub headers: Vec<TrustedHeader>,
     /// The size of the state, if the store is complete now.
     pub stored_bytes: Option<u64>,
+    pub debt_count: usize,
     pub position: Position,
     /// The header that the next blocks are applied to: the head, or else [`Store::tip`].
     pub tip: Option<TrustedHeader>,
@@ -39,6 +40,7 @@ impl Held {
             newest,
             headers: if has_lists { reader.held() } else { Vec::new() },
             stored_bytes: store.head().map(|_| store.stored_bytes()),
+            debt_count: store.debts().len(),
             position: store.position().clone(),
             tip: store.head().or_else(|| store.tip()),
             checked: store.checked_blocks().clone(),

@@ -1,6 +1,6 @@
 # A join opened 13 times the debts that it allows
 
-Fixed.
+Fixed. What it says of heals has been [replaced](heal-is-killed-for-memory.md).
 
 ## How it showed
 

@@ -34,6 +34,9 @@ const BLOCKS_DIVISOR: u64 = 10;
 /// little, so this mostly reuses the backlog's room.
 const HISTORY_DIVISOR: u64 = 3;
 
+/// The same for debts, and for a heal's open nodes and unwritten leaves. A store that has many has given up its history.
+const DEBTS_DIVISOR: u64 = 3;
+
 /// The same for the pages of one write, and again for the lists of its plan. That is what the history,
 /// the recent blocks and a submitted one leave of the least memory allowed.
 const WRITE_DIVISOR: u64 = 10;
@@ -117,7 +120,10 @@ fn store(network: &Network, settings: &Settings) -> Options {
 }
 
 pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
+    let defaults = Config::new(network.clone());
+    let debts_that_fit = share(settings, DEBTS_DIVISOR) / Config::DEBT_MEMORY_BYTES;
     Config {
+        max_debts: defaults.max_debts.min(debts_that_fit as usize),
         checkpoint_bytes: settings.checkpoint_bytes as usize,
         unwritten_bytes: share(settings, BACKLOG_DIVISOR) as usize,
         block_cache_bytes: share(settings, BLOCKS_DIVISOR) as usize,
@@ -126,7 +132,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,
         give_up_blocks: settings.give_up_block.clone(),
-        ..Config::new(network.clone())
+        ..defaults
     }
 }
 

@@ -19,12 +19,12 @@ use crate::common::{self, CONTRACT};
 use crate::harness::Place;
 use crate::websockets::{call, connect, next_text};
 
-const MEMORY_MIB: u64 = 256;
+pub(crate) const MEMORY_MIB: u64 = 256;
 
 /// The id of snap/1's first message, when that is the only protocol.
 const GET_ACCOUNT_RANGE: u8 = 0x10;
 
-fn keys(count: usize) -> Vec<B256> {
+pub(crate) fn keys(count: usize) -> Vec<B256> {
     let mut keys = Vec::from_iter((0..count).map(|at| keccak256(at.to_be_bytes())));
     keys.sort_unstable();
     keys

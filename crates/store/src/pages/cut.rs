@@ -89,9 +89,9 @@ impl Links {
         if let Storage::Inline(inline) = &self.storage { Some(inline) } else { None }
     }
 
-    /// Whether an empty store would have a debt for it.
-    pub(crate) fn may_be_owed(&self) -> bool {
-        self.code != EMPTY_CODE || matches!(self.storage, Storage::Absent)
+    /// Whether it names storage that did not come with it.
+    pub(crate) fn lacks_storage(&self) -> bool {
+        matches!(self.storage, Storage::Absent)
     }
 }
 

@@ -92,7 +92,12 @@ impl Reader {
 
     /// Packs `proven` into this store's pages, for [`Store::write_packed`](crate::Store::write_packed). It reads nothing.
     pub fn pack(&self, proven: &larkspur_trie::Proven) -> Packed {
-        Packed::new(proven, &self.options)
+        let mut packed = Packed::new(proven, &self.options);
+        // This only improves an estimate, which is not worth a wait for the writer.
+        if let Some(index) = self.shared.index.try_read() {
+            packed.note_stored_codes(|code| index.codes().contains_key(code));
+        }
+        packed
     }
 
     pub(crate) fn publish(&self, working: View) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use alloy_rlp::Encodable;
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::{LARGE_ITEM_BYTES, MAX_CHUNKED_BLOCKS};
 
@@ -135,11 +136,13 @@ impl Fetcher {
         if !chain.can_check_block(next) {
             return;
         }
+        // Each block waits with its signed header, which can be far larger than the block.
+        let header_bytes = newest.signed().length();
         let mut bytes = 0;
         let mut reserved_bytes = 0;
         let mut unsaved_bytes = 0;
         for number in numbers.take_while(|number| *number <= newest.number) {
-            let size = self.size(number);
+            let size = self.size(number) + header_bytes;
             bytes += size;
             if number >= self.saved_before {
                 unsaved_bytes += size;

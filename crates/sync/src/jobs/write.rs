@@ -31,8 +31,8 @@ pub(crate) enum Change {
     UndoHeal,
     /// The store goes back to this header, whose root it holds, because the chain has abandoned the later ones.
     Rewind(TrustedHeader),
-    /// Nothing changes, but every debt is compared with its account, and reported again.
-    ReadDebts,
+    /// Nothing changes, but the first debts are reported. If they are doubted, each is first compared with its account.
+    ReadDebts { most: usize, are_doubted: bool },
     /// Nothing changes, but what is stored of this earlier pivot stays readable for fellows.
     KeepPivot(u64),
     /// The store is complete at this header's root, which is to be made durable and held.
@@ -87,7 +87,7 @@ impl Change {
             | Self::Healed(..)
             | Self::UndoHeal
             | Self::Rewind(_)
-            | Self::ReadDebts
+            | Self::ReadDebts { .. }
             | Self::KeepPivot(_)
             | Self::Reserve(_)
             | Self::Declare(_)
@@ -203,9 +203,11 @@ impl Write {
                 let (root, stored_bytes) = (store.root(), store.stored_bytes());
                 Outcome::Stored(Written { root, stored_bytes, debts: Vec::new(), durable: false })
             }
-            Change::ReadDebts => {
-                store.check_debts()?;
-                Outcome::Stored(all_debts(store))
+            Change::ReadDebts { most, are_doubted } => {
+                if are_doubted {
+                    store.check_debts()?;
+                }
+                Outcome::Stored(first_debts(store, most))
             }
             Change::Declare(header) => {
                 store.reserve_for_replay(0, go_on)?;
@@ -249,8 +251,8 @@ impl Write {
     }
 }
 
-/// The report of a write that has changed nothing, with all that the store owes.
-fn all_debts(store: &Store) -> Written {
+/// The report of a write that has changed nothing, with at `most` so many of the store's debts.
+fn first_debts(store: &Store, most: usize) -> Written {
     let unchanged = |(account, debt): (&B256, &Debt)| DebtChange {
         account: *account,
         debt: Some(debt.clone()),
@@ -258,7 +260,7 @@ fn all_debts(store: &Store) -> Written {
     };
     Written {
         root: store.root(),
-        debts: store.debts().map(unchanged).collect(),
+        debts: store.debts().take(most).map(unchanged).collect(),
         stored_bytes: store.stored_bytes(),
         durable: false,
     }
@@ -368,7 +370,7 @@ mod tests {
                 .unwrap();
             // This makes the write final, so that the repair saves its debt in a snapshot.
             store.reclaim().unwrap();
-            Write::of(Change::ReadDebts).run(&mut store).unwrap();
+            Write::of(Change::ReadDebts { most: 1, are_doubted: true }).run(&mut store).unwrap();
             drop(store);
             disk.repair_store(Options::default()).unwrap();
             let path = Path::new("/state/index");
@@ -379,7 +381,8 @@ mod tests {
             file.write(&disk, path);
 
             let mut store = disk.open_store(Options::default()).unwrap();
-            let doubted = Write::of(Change::ReadDebts).run(&mut store);
+            let doubted =
+                Write::of(Change::ReadDebts { most: 1, are_doubted: true }).run(&mut store);
             assert!(matches!(doubted, Err(Error::Damaged(_))), "{doubted:?}");
             assert!(matches!(store.mend(), Err(Error::Damaged(_))));
             drop(store);

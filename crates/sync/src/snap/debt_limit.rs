@@ -1,4 +1,4 @@
-//! The limit on debts, which take memory, and which every opening of the store loads.
+//! How ranges of accounts keep to the limit on debts, which take memory, and which every opening of the store loads.
 //!
 //! The store reports a debt only once it has written the account, and by then a million more accounts
 //! can be on their way. So those count too: exactly once they have arrived, and by an estimate while
@@ -37,9 +37,9 @@ impl DebtLimit {
         debts + self.unwritten_debts() + (expected as usize) < self.max_debts
     }
 
-    /// Whether the store has so many `debts` to pay that nothing else should go before them.
-    pub(super) fn is_reached(&self, debts: usize) -> bool {
-        debts >= self.max_debts
+    /// How many debts are taken from the store at a time.
+    pub(super) fn batch(&self) -> usize {
+        self.max_debts.div_ceil(2)
     }
 
     /// Whether accounts that have arrived may be written.

@@ -116,9 +116,14 @@ mod tests {
         snap.set_pivot(Some(Pivot { number: 1, root }), &backlog);
         for expected in [flipped, right] {
             while let Some(write) = snap.advance_heal(None, &backlog) {
-                assert!(matches!(write.change, Change::ReadDebts));
+                assert!(matches!(write.change, Change::ReadDebts { are_doubted: true, .. }));
                 let debts = vec![DebtChange { account, debt: Some(debt(right)), proven: false }];
-                snap.on_written(Written { root, debts, stored_bytes: 1, durable: false }, 1, None);
+                snap.on_written(
+                    Written { root, debts, stored_bytes: 1, durable: false },
+                    1,
+                    1,
+                    None,
+                );
             }
             let task = snap.take(&peer).unwrap().task;
             assert_eq!(Vec::from_iter(premises(&task).into_values()), [expected]);

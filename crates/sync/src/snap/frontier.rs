@@ -9,6 +9,11 @@
 //! A node is *sketched* before it is asked for: a job reads what the store has in its place. Nodes
 //! are taken depth first, and storage before accounts, which would open more debts. So the frontier
 //! stays small, and a pass that is cut short has finished whole subtrees.
+//!
+//! A node is *due* if a debt waits for it: it is of storage, or leads to an account that is being confirmed. Due nodes
+//! always have room to be sketched. So the others can wait for as long as there are too many debts.
+
+mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,12 +21,11 @@ use std::sync::Arc;
 use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Span, Target, Tree};
 
+use self::queue::Queue;
 use crate::task::{Dispute, HealNode, MissingNode, Place};
 
-/// The most nodes that are sketched or asked for at once. A sketch takes up to a kilobyte, and each
-/// node can add 16 to the frontier, so this bounds its memory. At a round trip of 100 ms it is more
-/// nodes a second than four cores can compare and write.
-const MAX_SKETCHED: usize = 16_384;
+/// Only due nodes may take the last part in this many of the room for sketches.
+const DUE_ROOM_DIVISOR: usize = 4;
 
 /// The nodes that one job sketches. That takes a few milliseconds, so even a narrow level of the
 /// trie is spread over the cores.
@@ -33,15 +37,24 @@ pub(super) const ROOT: Place = (Tree::Accounts, Path::ROOT);
 /// The places of storage sort from this one on, after those of accounts.
 const FIRST_STORAGE: Place = (Tree::Storage(B256::ZERO), Path::ROOT);
 
+/// The nodes that may be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Among {
+    Due,
+    All,
+}
+
 /// The open nodes of one heal pass.
 #[derive(Debug, Default)]
 pub(super) struct Frontier {
     open: BTreeMap<Place, Open>,
+    /// The open nodes of the account tree that are due.
+    confirming: BTreeSet<Path>,
     /// Those that no job has been given yet.
     unread: Queue,
     /// Those that are sketched, and that nobody is counted on to answer.
     free: Queue,
-    /// The same for disputed nodes, which cannot share a request with the others.
+    /// The same for disputed nodes, which cannot share a request with the others. All are taken as if they were due.
     disputed: Queue,
     closed: u64,
 }
@@ -55,6 +68,11 @@ enum Open {
 impl Frontier {
     pub(super) fn len(&self) -> usize {
         self.open.len()
+    }
+
+    /// How many are being sketched, or have been asked for.
+    pub(super) fn under_way(&self) -> usize {
+        self.open.len() - self.unread.len() - self.free.len() - self.disputed.len()
     }
 
     pub(super) fn has_free(&self) -> bool {
@@ -86,7 +104,7 @@ impl Frontier {
     }
 
     pub(super) fn is_shuffled(&self) -> bool {
-        self.free.first_byte.is_some()
+        self.free.is_shuffled()
     }
 
     pub(super) fn places(&self) -> impl Iterator<Item = &Place> {
@@ -121,24 +139,34 @@ impl Frontier {
         self.paths(tree).map(|path| path.span())
     }
 
-    /// The account keys that come before every open node.
-    pub(super) fn accounts_passed(&self) -> Option<Span> {
-        self.paths(Tree::Accounts)
-            .next()
-            .map_or(Some(Span::ALL), |it| Span::ALL.before(it.first_key()))
+    /// The keys under the open nodes that lead to accounts which are being confirmed, in order.
+    pub(super) fn confirming_spans(&self) -> impl ExactSizeIterator<Item = Span> {
+        self.confirming.iter().map(Path::span)
     }
 
-    pub(super) fn open(&mut self, (tree, path, node): MissingNode) {
+    /// Opens a node, which `leads_to_debt` if it is above an account that is being confirmed.
+    pub(super) fn open(&mut self, (tree, path, node): MissingNode, leads_to_debt: bool) {
         let place = (tree, path);
         if self.open.insert(place, Open::Unsketched(node)).is_some() {
+            self.unread.remove(&place);
             self.free.remove(&place);
             self.disputed.remove(&place);
         }
-        self.unread.insert(place);
+        if leads_to_debt {
+            self.confirming.insert(path);
+        }
+        self.unread.insert(place, self.is_due(&place));
+    }
+
+    fn is_due(&self, (tree, path): &Place) -> bool {
+        *tree != Tree::Accounts || self.confirming.contains(path)
     }
 
     /// Closes a node, and returns it if it was open and sketched.
     pub(super) fn close(&mut self, place: Place) -> Option<HealNode> {
+        if place.0 == Tree::Accounts {
+            self.confirming.remove(&place.1);
+        }
         match self.open.remove(&place)? {
             Open::Sketched(node) => {
                 let set = if node.dispute.is_some() { &mut self.disputed } else { &mut self.free };
@@ -153,17 +181,16 @@ impl Frontier {
         }
     }
 
-    /// The nodes for the next job to sketch, if there is room for any.
-    pub(super) fn next_to_sketch(&mut self) -> Vec<MissingNode> {
-        let room = MAX_SKETCHED.saturating_sub(self.open.len() - self.unread.len());
-        if room < NODES_PER_JOB {
-            return Vec::new();
-        }
+    /// The nodes for the next job to sketch, if there is room for any. Only `max_sketched` may be sketched or asked for.
+    pub(super) fn next_to_sketch(&mut self, max_sketched: usize) -> Vec<MissingNode> {
+        let room = max_sketched.saturating_sub(self.open.len() - self.unread.len());
+        let Some(spare) = room.checked_sub(NODES_PER_JOB) else { return Vec::new() };
+        let among = if spare < max_sketched / DUE_ROOM_DIVISOR { Among::Due } else { Among::All };
         let missing = |place @ (tree, path): Place| match self.open[&place] {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        self.unread.pop_first(NODES_PER_JOB, |_| true).into_iter().map(missing).collect()
+        self.unread.pop_first(NODES_PER_JOB, among, |_| true).into_iter().map(missing).collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -175,7 +202,7 @@ impl Frontier {
                 is_hurried: false,
             });
             self.unread.remove(&place);
-            self.free.insert(place);
+            self.free.insert(place, self.is_due(&place));
         }
     }
 
@@ -197,10 +224,11 @@ impl Frontier {
     pub(super) fn take(
         &mut self,
         most: usize,
+        among: Among,
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
-        let places = set.pop_first(most, suitable);
+        let places = set.pop_first(most, among, suitable);
         self.nodes_at(places)
     }
 
@@ -208,9 +236,10 @@ impl Frontier {
     pub(super) fn take_undisputed(
         &mut self,
         most: usize,
+        among: Among,
         suitable: impl FnMut(&Place) -> bool,
     ) -> Vec<HealNode> {
-        let places = self.free.pop_first(most, suitable);
+        let places = self.free.pop_first(most, among, suitable);
         self.nodes_at(places)
     }
 
@@ -240,10 +269,12 @@ impl Frontier {
     pub(super) fn release(&mut self, asked: &HealNode) {
         let place = asked.place();
         match (self.open.get(&place), &asked.dispute) {
-            (Some(Open::Sketched(HealNode { dispute: None, .. })), _) => self.free.insert(place),
-            (Some(Open::Sketched(_)), Some(_)) => self.disputed.insert(place),
-            _ => false,
-        };
+            (Some(Open::Sketched(HealNode { dispute: None, .. })), _) => {
+                self.free.insert(place, self.is_due(&place));
+            }
+            (Some(Open::Sketched(_)), Some(_)) => self.disputed.insert(place, true),
+            _ => {}
+        }
     }
 
     /// Queues a node to be asked for again as plain trie nodes, because a diff of it did not
@@ -257,64 +288,7 @@ impl Frontier {
         {
             node.dispute = Some(dispute);
             self.free.remove(&place);
-            self.disputed.insert(place);
+            self.disputed.insert(place, true);
         }
-    }
-}
-
-/// Places in the order in which they are taken.
-#[derive(Debug, Default)]
-struct Queue {
-    places: BTreeSet<(Rank, Place)>,
-    /// Present if that is not the order of their keys. See [`Frontier::shuffle`].
-    first_byte: Option<u8>,
-}
-
-/// Places of equal rank go by their keys.
-type Rank = (u8, bool, u8);
-
-impl Queue {
-    fn len(&self) -> usize {
-        self.places.len()
-    }
-
-    fn is_empty(&self) -> bool {
-        self.places.is_empty()
-    }
-
-    fn iter(&self) -> impl Iterator<Item = &Place> {
-        self.places.iter().map(|(_, place)| place)
-    }
-
-    fn rank(&self, (tree, path): &Place) -> Rank {
-        match (self.first_byte, tree.account()) {
-            (None, account) => (0, account.is_none(), 0),
-            (Some(byte), None) => (path.first_key()[0] ^ byte, true, 0),
-            // Passes that meet in one tree have bytes that differ only in their last bits.
-            (Some(byte), Some(account)) => {
-                (account[0] ^ byte, false, path.first_key()[0] ^ byte.reverse_bits())
-            }
-        }
-    }
-
-    fn insert(&mut self, place: Place) -> bool {
-        self.places.insert((self.rank(&place), place))
-    }
-
-    fn remove(&mut self, place: &Place) {
-        self.places.remove(&(self.rank(place), *place));
-    }
-
-    fn shuffle(&mut self, first_byte: u8) {
-        if self.first_byte.replace(first_byte).is_none() {
-            let places = std::mem::take(&mut self.places).into_iter();
-            self.places = places.map(|(_, place)| (self.rank(&place), place)).collect();
-        }
-    }
-
-    /// Removes the first `most` places for which `is_taken` holds.
-    fn pop_first(&mut self, most: usize, mut is_taken: impl FnMut(&Place) -> bool) -> Vec<Place> {
-        let taken = self.places.extract_if(.., |(_, place)| is_taken(place));
-        taken.take(most).map(|(_, place)| place).collect()
     }
 }

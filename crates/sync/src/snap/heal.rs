@@ -9,25 +9,28 @@
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
 mod fellows;
+mod pass;
 mod requests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::Gaps;
 use larkspur_trie::{
     Anchor, HealedSpan, NodeName, NodeSet, Path, ProvenDiff, Span, Target, Tree, VerifiedNodes,
 };
 use larkspur_wire::PeerId;
 
 use self::fellows::Fellows;
+pub(super) use self::pass::Healed;
+use self::pass::{Pass, PassProgress, leaves_of};
 use super::debts::DebtQueue;
-use super::frontier::{Frontier, ROOT};
+use super::frontier::{Among, Frontier, ROOT};
 use super::known::KnownNodes;
-use super::picker::{within, without};
+use super::picker::within;
 use super::prefetch::{PrefetchResults, Prefetcher};
 use super::ranges::Ranges;
+use crate::config::Config;
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
 use crate::task::{Dispute, Pivot, Place};
@@ -38,6 +41,9 @@ const MAX_HURRIED_NODES: usize = 1024;
 /// A branch with this many missing children has dozens of leaves or more. If we have none of them,
 /// ranges are cheaper.
 const RANGE_CHILDREN: usize = 14;
+
+/// A guess until an answer has brought leaves: one for each child of its node.
+const NODE_LEAVES: f64 = 16.0;
 
 /// Which of the nodes that differ a pass visits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,50 +63,29 @@ pub(super) enum Scope {
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
     pass: Option<Pass>,
+    /// See [`Config::max_debts`] and [`Config::max_sketched_nodes`].
+    max_debts: usize,
+    max_sketched: usize,
     /// Counts all passes, so that a reply to an earlier one can be recognised.
     last_id: u64,
     wide_passes: u64,
     known: KnownNodes,
     prefetcher: Prefetcher,
     node_bytes: Ewma,
+    /// How many healed leaves an answer brings, if it brings any.
+    node_leaves: Ewma,
     /// The last pivot at which a pass over what is held has finished.
     compared: Option<Pivot>,
     /// Whether the pivot is fetched by hash. See `by_hash.rs`.
     pub(super) is_by_hash: bool,
 }
 
-#[derive(Debug)]
-struct Pass {
-    pivot: Pivot,
-    scope: Scope,
-    /// Which byte of a hash is its fingerprint. It changes with the pass, and nobody can know it
-    /// before the pivot's root exists.
-    salt: u8,
-    frontier: Frontier,
-    /// Healed leaves that gather while the last ones are being written, and their size.
-    unwritten: Vec<HealedSpan>,
-    unwritten_bytes: usize,
-    /// A write that must be done before the store is read.
-    awaited_write: Option<u64>,
-    /// What the store will have once a write is done.
-    progress: Option<PassProgress>,
-    fellows: Fellows,
-}
-
-/// Where a pass had got to when it last handed out its healed leaves.
-#[derive(Debug)]
-struct PassProgress {
-    /// The last write that had been handed out. Every write that a sketch may have seen is at most
-    /// this one, so by the time that it is reported the debts are up to date with those sketches.
-    write: u64,
-    /// The account keys in which the pass had nothing left to change.
-    passed: Gaps,
-    /// Where its own write puts leaves.
-    written: Vec<(Tree, Span)>,
-    is_finished: bool,
-}
-
 impl Heal {
+    pub(super) fn new(config: &Config) -> Self {
+        let max_sketched = config.max_sketched_nodes();
+        Self { max_debts: config.max_debts, max_sketched, ..Self::default() }
+    }
+
     /// How many passes have begun, apart from those that only confirm debts.
     pub(crate) fn passes(&self) -> u64 {
         self.wide_passes
@@ -142,6 +127,23 @@ impl Heal {
     pub(crate) fn is_open(&self, name: &NodeName) -> bool {
         let open = self.pass.as_ref().and_then(|it| it.frontier.sketched(&(name.tree, name.path)));
         open.is_some_and(|target| target.name() == *name)
+    }
+
+    /// Which nodes of the pass may be asked for now, if any may.
+    ///
+    /// A healed leaf that is expected, or not written yet, counts as a debt. Its write takes as much memory, and may open one.
+    /// Only those debts count that this pass will see paid, so the nodes that wait are sure to get their turn.
+    fn asking(&self, debts: &DebtQueue) -> Option<Among> {
+        let pass = self.pass.as_ref()?;
+        let writing = pass.progress.as_ref().map_or(0, |progress| progress.written_leaves);
+        let room = self.max_debts.checked_sub(pass.unwritten_leaves + writing)?;
+        let coming =
+            pass.frontier.under_way() as f64 * self.node_leaves.get().unwrap_or(NODE_LEAVES);
+        Some(if debts.due_at(pass.pivot) + (coming as usize) < room {
+            Among::All
+        } else {
+            Among::Due
+        })
     }
 
     /// The number of the pass and the answer for its node at `place`, if that is among the `verified` ones.
@@ -189,6 +191,7 @@ impl Heal {
             salt,
             frontier: Frontier::default(),
             unwritten: Vec::new(),
+            unwritten_leaves: 0,
             unwritten_bytes: 0,
             awaited_write: None,
             progress: None,
@@ -198,7 +201,7 @@ impl Heal {
             _ if is_equal => {}
             Some(empty) => pass.add_healed([empty]),
             None => {
-                pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into()));
+                pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into()), true);
                 self.prefetcher.make();
             }
         }
@@ -262,11 +265,13 @@ impl Heal {
     ) -> Option<Healed> {
         self.catch_up(accounts, debts, backlog);
         let pass = self.pass.as_mut().filter(|pass| pass.progress.is_none())?;
+        let written_leaves = pass.unwritten_leaves;
         let healed = pass.take_healed();
         pass.progress = Some(PassProgress {
             write: backlog.next_write() - u64::from(healed.is_none()),
             passed: pass.accounts_passed(),
             written: healed.iter().flat_map(|it| &it.spans).map(HealedSpan::place).collect(),
+            written_leaves,
             is_finished: pass.frontier.len() == 0,
         });
         self.catch_up(accounts, debts, backlog);
@@ -288,7 +293,7 @@ impl Heal {
             Scope::Downloaded | Scope::Everything => debts.start_healing(pass.pivot),
         };
         for (account, root) in trees {
-            pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
+            pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()), false);
             self.prefetcher.on_opened((Tree::Storage(account), Path::ROOT));
         }
         let is_idle = pass.frontier.len() == 0 && pass.unwritten.is_empty();
@@ -310,7 +315,7 @@ impl Heal {
     /// The next job that reads the store for open nodes, if there is room for one.
     pub(super) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
         let pass = self.pass.as_mut().filter(|pass| pass.awaited_write.is_none())?;
-        let nodes = pass.frontier.next_to_sketch();
+        let nodes = pass.frontier.next_to_sketch(self.max_sketched);
         (!nodes.is_empty()).then(|| ReadSketches::new(self.last_id, nodes))
     }
 
@@ -418,6 +423,9 @@ impl Heal {
         {
             return findings.ranges.push((tree, path.span()));
         }
+        if !diff.healed.is_empty() {
+            self.node_leaves.add(diff.healed.iter().map(leaves_of).sum::<usize>() as f64, 1.0);
+        }
         let scope = pass.scope;
         let in_scope = |span: Span| {
             if scope == Scope::Held {
@@ -431,7 +439,8 @@ impl Heal {
         };
         pass.add_healed(diff.healed.into_iter().filter(|healed| in_scope(healed.place().1)));
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
-            pass.frontier.open((tree, path, node));
+            let leads_to_debt = tree == Tree::Accounts && debts.is_confirming(path.span());
+            pass.frontier.open((tree, path, node), leads_to_debt);
             self.prefetcher.on_opened((tree, path));
         }
         if let Some(ranges) = ranges.filter(|_| scope >= Scope::Downloaded) {
@@ -472,42 +481,4 @@ pub(super) struct Findings {
     pub ranges: Vec<(Tree, Span)>,
     /// Peers whose earlier diffs have turned out to be lies.
     pub liars: BTreeSet<PeerId>,
-}
-
-/// Healed leaves that are ready to be written.
-#[derive(Debug)]
-pub(super) struct Healed {
-    pub spans: Vec<HealedSpan>,
-    pub bytes: usize,
-    pub pivot: Pivot,
-}
-
-impl Pass {
-    /// The account keys in which it has nothing left to change. Fellows answer in no order, and one node that
-    /// none of them has yet must not hold up all accounts after it.
-    fn accounts_passed(&self) -> Gaps {
-        let is_unordered = self.scope == Scope::Held || self.frontier.is_shuffled();
-        if is_unordered && self.frontier.len() <= MAX_HURRIED_NODES {
-            return without(Gaps::all(), self.frontier.spans(Tree::Accounts));
-        }
-        let mut passed = Gaps::default();
-        if let Some(span) = self.frontier.accounts_passed() {
-            passed.insert(span);
-        }
-        passed
-    }
-
-    fn add_healed(&mut self, spans: impl IntoIterator<Item = HealedSpan>) {
-        for span in spans {
-            // A span without leaves is counted as one key, since it takes memory too.
-            self.unwritten_bytes += span.leaves().bytes().max(32);
-            self.unwritten.push(span);
-        }
-    }
-
-    fn take_healed(&mut self) -> Option<Healed> {
-        let spans = std::mem::take(&mut self.unwritten);
-        let bytes = std::mem::take(&mut self.unwritten_bytes);
-        (!spans.is_empty()).then_some(Healed { spans, bytes, pivot: self.pivot })
-    }
 }

@@ -84,10 +84,12 @@ pub(crate) struct SnapSync {
     /// The number of the last write that may have changed accounts. A pass over everything starts
     /// after it, or it would fetch what that write is about to bring.
     last_accounts_write: u64,
+    /// The number of the last write that asks the store for more of its debts.
+    last_debts_read: u64,
 }
 
 impl SnapSync {
-    /// Carries on from a store's root, size, gaps and debts.
+    /// Carries on from a store's root, size and gaps, and from as many of its debts as there is room for.
     pub(crate) fn resume(
         root: B256,
         stored_bytes: u64,
@@ -99,9 +101,11 @@ impl SnapSync {
         let mut accounts = Ranges::default();
         let mut debts = DebtQueue::default();
         gaps.spans().iter().for_each(|gap| accounts.add(*gap));
-        for (account, debt) in open {
+        let debt_count = open.len();
+        for (account, debt) in open.into_iter().take(config.max_debts) {
             debts.update(DebtChange { account, debt: Some(debt), proven: false }, None, 0);
         }
+        debts.set_len(debt_count);
         Self {
             root,
             stored_bytes,
@@ -109,7 +113,7 @@ impl SnapSync {
             accounts,
             debts,
             debt_limit: DebtLimit::new(config.max_debts),
-            heal: Heal::default(),
+            heal: Heal::new(config),
             doubt: Doubt::default(),
             sharing: Sharing::new(nodes, config),
             passes_lost: 0,
@@ -118,6 +122,7 @@ impl SnapSync {
             has_stale: false,
             is_heals_turn: true,
             last_accounts_write: 0,
+            last_debts_read: 0,
         }
     }
 
@@ -214,8 +219,14 @@ impl SnapSync {
         NewWrite { change: Change::RollForward(blocks, next_block), bytes, pivot: None }
     }
 
-    /// Takes in the result of write number `write`, whose data was verified against `pivot`.
-    pub(crate) fn on_written(&mut self, written: Written, write: u64, pivot: Option<Pivot>) {
+    /// Takes in the result of write number `write`, whose data was verified against `pivot`. The store now has `debt_count` debts.
+    pub(crate) fn on_written(
+        &mut self,
+        written: Written,
+        debt_count: usize,
+        write: u64,
+        pivot: Option<Pivot>,
+    ) {
         self.root = written.root;
         self.stored_bytes = written.stored_bytes;
         self.debt_limit.on_written(write);
@@ -230,11 +241,13 @@ impl SnapSync {
             self.debts.update(change, pivot, write);
             self.has_unconfirmed |= self.debts.is_unconfirmed(&account, self.pivot);
         }
+        self.debts.set_len(debt_count);
     }
 
     /// Closes all work, which a complete store does not need, so that no late reply is written.
     pub(crate) fn cancel(&mut self) {
-        assert_eq!(self.debts.len(), 0, "a complete store has no debts");
+        assert_eq!(self.debts.listed(), 0, "a complete store has no debts");
+        self.debts.set_len(0);
         self.pivot = None;
         self.accounts = Ranges::default();
         self.heal.stop(&mut self.debts);

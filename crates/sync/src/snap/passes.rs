@@ -23,10 +23,16 @@ impl SnapSync {
         let pivot = self.pivot?;
         // A pass compares the store's accounts, and would confirm a storage root that is wrong only here.
         if std::mem::take(&mut self.doubts_debts) && self.debts.len() > 0 {
-            return Some(NewWrite { change: Change::ReadDebts, bytes: 0, pivot: None });
+            return Some(self.read_debts(true));
         }
         if let Some(healed) = self.heal.advance(&mut self.accounts, &mut self.debts, backlog) {
             return Some(self.write_healed(healed, backlog));
+        }
+        // A pass that is under way would not confirm them.
+        let has_room = self.debts.listed() < self.debts.len().min(self.debt_limit.batch());
+        if has_room && self.heal.scope().is_none() && backlog.is_written(self.last_debts_read) {
+            self.last_debts_read = backlog.next_write();
+            return Some(self.read_debts(false));
         }
         let scope = self
             .scope_due(pivot, lead_bytes, backlog)
@@ -57,6 +63,12 @@ impl SnapSync {
         self.heal
             .advance(&mut self.accounts, &mut self.debts, backlog)
             .map(|healed| self.write_healed(healed, backlog))
+    }
+
+    /// Has the store report the debts that are listed, and another batch.
+    fn read_debts(&self, are_doubted: bool) -> NewWrite {
+        let most = self.debts.listed() + self.debt_limit.batch();
+        NewWrite { change: Change::ReadDebts { most, are_doubted }, bytes: 0, pivot: None }
     }
 
     /// Leaves what has been downloaded before this pivot to the pass over everything.

@@ -28,16 +28,13 @@ impl SnapSync {
             return self.heal.take_from_fellow(peer, healed, &self.debts);
         }
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
-        // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
-        // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.
-        let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
         let is_hurried = self.is_hurried();
         let heal = &mut self.heal;
         let debts = &mut self.debts;
         if is_hurried && !peer.sends_diffs {
             heal.give_up_small_trees(debts);
         }
-        let assignment = match is_heals_turn {
+        let assignment = match self.is_heals_turn {
             true => heal.take(peer, is_hurried, debts).or_else(|| debts.take(peer)),
             false => debts.take(peer).or_else(|| heal.take(peer, is_hurried, debts)),
         };

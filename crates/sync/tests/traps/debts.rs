@@ -1,6 +1,7 @@
 //! A join is resumed with debts that the chain has changed or made void meanwhile.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256, keccak256};
@@ -210,6 +211,60 @@ fn a_heal_that_brings_many_contracts_waits_for_their_debts_to_be_paid() {
     println!("{limited} debts, and {control} without the limit");
     // The answers that are on their way can bring about 800 accounts, however many there are.
     assert!(limited < 1_000 && control > 2_000);
+}
+
+/// Sends all but storage.
+pub(crate) fn without_storage(exchange: &mut Exchange) -> bool {
+    !matches!(exchange.request, Request::GetStorageRanges { .. })
+}
+
+/// A node that has had as long as it likes to heal 3,200 accounts into contracts, and has got none of their storage.
+fn healed_without_storage() -> (Chain, Joiner) {
+    let all = |contents: Contents| (0..3_200).map(move |at| (hashed(at), contents.clone()));
+    let mut chain = Chain::with(|state| state.extend(all(Contents::default())));
+    let mut joiner = Joiner::with(&chain, 1, |config| config.max_debts = 50);
+    joiner.finish(&chain);
+    chain.change(|state| state.extend(all(Contents::contract(20))));
+    joiner.run_for(&chain, Duration::from_secs(15), without_storage);
+    (chain, joiner)
+}
+
+#[test]
+fn a_heal_whose_debts_are_not_paid_stops_at_the_limit_and_goes_on_once_they_are() {
+    let (chain, mut joiner) = healed_without_storage();
+    let debts = joiner.store().debts().len();
+    // The answers that were on their way bring the rest.
+    assert!((50..1_000).contains(&debts), "{debts} debts");
+    joiner.deliver_withheld();
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_heal_at_the_limit_on_debts_confirms_them_at_a_new_pivot() {
+    let (mut chain, mut joiner) = healed_without_storage();
+    joiner.crash();
+    chain.change_every(2);
+    chain.window = chain.head().number..=chain.head().number;
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_store_with_more_debts_than_the_limit_pays_them_a_batch_at_a_time() {
+    let chain = with_contracts((1_000..2_500).map(hashed));
+    let mut joiner = stopped(&chain, Encoding::Snap);
+    joiner.config.max_debts = 50;
+    joiner.stop_and_start();
+    joiner.withheld.clear();
+    assert!(joiner.store().debts().len() >= 1_500);
+    joiner.run_for(&chain, Duration::from_secs(15), without_storage);
+    let asked = joiner.withheld.iter().flat_map(|exchange| match &exchange.request {
+        Request::GetStorageRanges { accounts, .. } => accounts.as_slice(),
+        _ => &[],
+    });
+    let trees = BTreeSet::from_iter(asked).len();
+    assert!((1..=50).contains(&trees), "{trees} trees");
+    assert_eq!(joiner.engine.report().progress.debts, joiner.store().debts().len() as u64);
+    joiner.finish(&chain);
 }
 
 /// The store has more than the peers say, as it may if the state has shrunk.

@@ -7,6 +7,7 @@ use larkspur_sync::{PeerId, Reputation};
 use larkspur_wire::{Cells, Encoding, Gossip, Have, Part, Request, Response};
 
 use crate::chain::{Chain, Contents, hashed};
+use crate::debts::without_storage;
 use crate::joiner::{Exchange, Joiner};
 
 /// The peers 0 and 1 are servers.
@@ -67,6 +68,23 @@ fn a_heal_asks_fellows_for_diffs_by_hash_and_names_no_root_to_them() {
     assert!(of_fellows().all(|it| it.request.root().is_none()));
     let bytes: usize = of_fellows().filter(|it| is_named(it)).map(|it| it.response.bytes()).sum();
     assert!(bytes * 3 > joiner.received(), "{bytes} of {} bytes", joiner.received());
+}
+
+#[test]
+fn fellows_bring_no_more_accounts_than_the_limit_on_debts_allows_while_the_servers_send_no_storage()
+{
+    let (mut chain, mut joiner) = far_behind();
+    chain.change(|state| state.extend((1000..3558).map(|at| (hashed(at), Contents::contract(20)))));
+    chain.window = chain.head().number..=chain.head().number;
+    joiner.config.max_debts = 50;
+    joiner.answers_per_turn = 1;
+    joiner.stop_and_start();
+    meet_fellows(&mut joiner, chain.head().number);
+    joiner.run_for(&chain, Duration::from_secs(15), without_storage);
+    assert!(joiner.answered.iter().any(is_named));
+    let debts = joiner.store().debts().len();
+    assert!((50..1_500).contains(&debts), "{debts} debts");
+    joiner.finish(&chain);
 }
 
 #[test]

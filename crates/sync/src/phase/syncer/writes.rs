@@ -172,7 +172,7 @@ impl Syncer {
         if write == self.last_roll_write {
             self.backlog.make_checkpoint_due();
         }
-        self.snap.on_written(stored, write, pivot);
+        self.snap.on_written(stored, self.held.debt_count, write, pivot);
     }
 
     fn on_complete(&mut self) {

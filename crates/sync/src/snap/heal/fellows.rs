@@ -14,7 +14,7 @@ use larkspur_wire::{Cells, MAX_PARTS, Part};
 use super::{Heal, Pass};
 use crate::crowd::{Item, Offer, Stock, union};
 use crate::snap::debts::DebtQueue;
-use crate::snap::frontier::ROOT;
+use crate::snap::frontier::{Among, ROOT};
 use crate::snap::ranges::Ranges;
 use crate::task::{HealNode, Pivot, Place};
 
@@ -103,6 +103,7 @@ impl Pass {
     pub(super) fn take_offered(
         &mut self,
         most: usize,
+        among: Among,
         healed: &Arc<Stock>,
         debts: &DebtQueue,
     ) -> Vec<HealNode> {
@@ -110,12 +111,17 @@ impl Pass {
             return Vec::new();
         }
         let is_offered = offered_by(std::slice::from_ref(healed), self.pivot, debts);
-        self.frontier.take_undisputed(most, is_offered)
+        self.frontier.take_undisputed(most, among, is_offered)
     }
 
     /// Takes up to `most` nodes for a server, if there are fellows. Whoever brings an account also brings its
     /// storage, and only a large tree is everybody's work.
-    pub(super) fn take_new_to_fellows(&mut self, most: usize, debts: &DebtQueue) -> Vec<HealNode> {
+    pub(super) fn take_new_to_fellows(
+        &mut self,
+        most: usize,
+        among: Among,
+        debts: &DebtQueue,
+    ) -> Vec<HealNode> {
         let Fellows { stocks, brought, untold, .. } = &mut self.fellows;
         if stocks.is_empty() || self.frontier.has_disputed() {
             return Vec::new();
@@ -131,7 +137,8 @@ impl Pass {
             }
         };
         let mut is_offered = offered_by(stocks, self.pivot, debts);
-        let nodes = self.frontier.take_undisputed(most, |it| !is_theirs(it) && !is_offered(it));
+        let nodes =
+            self.frontier.take_undisputed(most, among, |it| !is_theirs(it) && !is_offered(it));
         for (tree, path) in nodes.iter().map(HealNode::place) {
             if tree == Tree::Accounts && path.depth() >= CELL_DEPTH {
                 let cell = Cells::touching(&[path.span()]);

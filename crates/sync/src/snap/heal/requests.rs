@@ -28,6 +28,7 @@ impl Heal {
         is_hurried: bool,
         debts: &DebtQueue,
     ) -> Option<Assignment> {
+        let among = self.asking(debts)?;
         let pass = self.pass.as_mut()?;
         let size = peer.urgent_bytes;
         let may_waste = is_hurried && peer.spare_bytes > 0;
@@ -36,9 +37,10 @@ impl Heal {
         if peer.gathers && pass.frontier.is_trickling(count) {
             return None;
         }
-        let mut nodes = pass.take_new_to_fellows(count, debts);
+        let mut nodes = pass.take_new_to_fellows(count, among, debts);
         if nodes.is_empty() {
-            nodes = pass.frontier.take(count, |place| !self.prefetcher.asked().contains(place));
+            nodes =
+                pass.frontier.take(count, among, |place| !self.prefetcher.asked().contains(place));
         }
         if nodes.is_empty() {
             return if may_waste && peer.takes_prefetches {
@@ -62,9 +64,10 @@ impl Heal {
         healed: &Arc<Stock>,
         debts: &DebtQueue,
     ) -> Option<Assignment> {
+        let among = self.asking(debts)?;
         let pass = self.pass.as_mut()?;
         let (count, each) = fit(&self.node_bytes, peer, peer.urgent_bytes);
-        let nodes = pass.take_offered(count, healed, debts);
+        let nodes = pass.take_offered(count, among, healed, debts);
         if nodes.is_empty() {
             return None;
         }
@@ -79,6 +82,7 @@ impl Heal {
         picker: &Picker<'_>,
         debts: &DebtQueue,
     ) -> Option<Assignment> {
+        let among = self.asking(debts)?;
         let pass = self.pass.as_mut()?;
         let size = picker.peer.urgent_bytes;
         let pivot = pass.pivot;
@@ -88,7 +92,7 @@ impl Heal {
         };
         let (count, each) = fit(&self.node_bytes, picker.peer, size);
         let mut looks = 0..MAX_NODES;
-        let nodes = pass.frontier.take(count, |place| {
+        let nodes = pass.frontier.take(count, among, |place| {
             looks.next().is_some() && picker.allows_node(piece(*place), pivot)
         });
         if nodes.is_empty() {

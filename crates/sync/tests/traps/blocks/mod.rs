@@ -4,6 +4,8 @@ mod during_heals;
 mod rivals;
 mod submitted;
 
+use std::time::Duration;
+
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 use larkspur_sync::{Event, Rejection, Submission};
@@ -121,6 +123,27 @@ pub(crate) fn follow(joiner: &mut Joiner, chain: &Chain, last: usize) {
     let is_there = |joiner: &Joiner| joiner.store().head().as_ref() == Some(header);
     joiner.run(chain, |exchange| serve_only_blocks(chain, last, exchange), is_there);
     joiner.disconnect(7);
+}
+
+#[test]
+fn the_headers_of_blocks_that_wait_for_an_earlier_one_count_toward_their_memory() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    joiner.config.saved_blocks_bytes = 30_000;
+    joiner.crash();
+    chain.offers_blocks = true;
+    chain.add_empty_blocks(3_000);
+    joiner.connect_quietly(7);
+    joiner.gossip(7, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.gossip(7, &Gossip::Holding { roots: None, blocks: Some(1..=3_000), state_bytes: None });
+    // The first blocks are fetched and never written, so all later ones wait.
+    joiner.disk_stalled = true;
+    joiner.run_for(&chain, Duration::from_secs(10), |_| true);
+    let blocks =
+        joiner.answered.iter().filter(|it| matches!(it.request, Request::GetBlocks { .. }));
+    let bytes: usize = blocks.map(|it| it.response.bytes()).sum();
+    assert!((15_000..90_000).contains(&bytes), "{bytes} bytes");
 }
 
 /// A node without peers that has begun to heal from block 0 to block 2, and still holds its root.
