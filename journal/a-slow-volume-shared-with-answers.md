@@ -2,6 +2,20 @@
 
 **Status: overturned in one part. Compaction no longer waits for answers, since the servers' lag got worse with it. The rest stands.**
 
+## Without the waiting of compaction
+
+`cloud.toml` on 32 quiet cores, by turns with 0.4.0. The later build also has [the limit on debts](bugs/sync/heal-is-killed-for-memory.md). The third run of 0.4.0 waited for its machine's processors.
+
+| | 0.4.0 | without the waiting |
+|---|---|---|
+| join, s | 48.1, 46.6, 53.3 | 40.3, 41.5, 43.0 |
+| a server's greatest lag, roots | 3, 2, 3 | 2, 3, 3 |
+| its slowest 1% of roots, s | 4.6, 3.9, 5.3 | 4.2, 4.9, 5.5 |
+| a server's peak memory, MB | 296, 288, 299 | 210, 210, 211 |
+| the joiner's, MB | 281, 283, 264 | 193, 204, 200 |
+
+So the lag is as in 0.4.0, and the join takes about 3 s longer than with the waiting. The rest of this entry is about the build with the waiting.
+
 ## The problem
 
 [After the first work on it](a-join-on-cloud-volumes.md), `cloud.toml` joined at 1.75 times its bound of 28.5 s. Its servers were up to three roots behind, where the aim is two.

@@ -110,7 +110,7 @@ impl Engine {
             }
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
-                if syncer.accept(assignment, proven, self.clock.now()) {
+                if syncer.accept(assignment, *proven, self.clock.now()) {
                     self.recorder.on_accepted(reply, contents, syncer.snap());
                     if !self.peers.get(reply.peer()).is_some_and(|peer| peer.is_fellow()) {
                         syncer.on_brought(assignment.pivot, self.clock.now());

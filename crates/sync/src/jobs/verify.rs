@@ -57,7 +57,7 @@ pub(crate) enum Verdict {
     /// It has marked each access list as one that it lacks. A peer that is only busy sends no entry at all.
     NoLists,
     /// Ranges or code.
-    Proven(Packed),
+    Proven(Box<Packed>),
     Healed(HealReply),
     /// Trie nodes that nothing has named yet, each with its hash. They prove nothing so far.
     Prefetched(Vec<(B256, Bytes)>),
@@ -174,7 +174,7 @@ impl Verify {
     }
 
     fn verify(&self, reply: Response, reader: &Reader) -> Result<Verdict, Forgery> {
-        let pack = |proven: Proven| Verdict::Proven(reader.pack(&proven));
+        let pack = |proven: Proven| Verdict::Proven(Box::new(reader.pack(&proven)));
         match (&self.assignment.task, reply) {
             (Task::Blocks(_), Response::AccessLists(lists))
                 if !lists.is_empty() && lists.iter().all(|list| list.is_empty()) =>
