@@ -20,7 +20,7 @@ A long walk makes way for a poll after eight rounds. If the poll gives another h
 
 ## What is left
 
-- A source that lacks the headers between its head and the node's blocks is still believed for a head with the right chain id, on the second attempt. To refuse would strand every node that was away from a pruned source.
+- A source that lacks the headers between its head and the node's blocks is still believed for a head with the right chain id, once it has denied one header 40 times in a row in each of two walks. The first version waited a root interval for each, which kept a node from a pruned source for minutes. To refuse would strand every node that was away from a pruned source.
 - A joining node has no block to compare.
 - A chain that shares a block with the node is a branch.
 

@@ -15,7 +15,7 @@ It can: the source has the chain's EVM, and runs code for anyone.
 | **Run one probe on both sides at each block** | Chosen. The call names the block by hash, so only a backend that has the block can answer. |
 
 The probe deploys a contract with a stub for each instruction, calls each stub and each precompile with a fixed amount of gas, and hashes the outcome, the gas used and the length of the result. It needs no override, and only instructions that Paris has.
-Its result differs between any two of the six forks, and equals go-ethereum 1.17.12's at Prague, Osaka and Amsterdam. No other client was tried. The source can only stop calls with it, and cannot change a result.
+Its result differs between any two of the six forks, and equals go-ethereum 1.17.12's at Prague, Osaka and Amsterdam. At Osaka, anvil and Hardhat give go-ethereum's result too. No other client was tried. The source can only stop calls with it, and cannot change a result.
 
 Where a fork is only the operator's list, the probe leaves out addresses that are no precompile of that fork. A call that reaches one of those is refused anyway, and all other calls on such a chain stay answered.
 

@@ -15,6 +15,9 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
+| [A pruned backend of another chain with the same id can give the head](../linking-every-head.md#what-is-left) | `known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head` |
+| [A source that runs no calls cannot show an undescribed fork](../probing-the-evm.md#what-is-left) | `known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls` |
+| [A bloom that is false but not empty hides logs from a search](ethereum/empty-bloom-hides-logs.md) | `known_issue_a_search_finds_the_logs_that_a_bloom_leaves_out_although_it_is_not_empty` |
 | [An orphan that the source names as latest is followed](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
@@ -522,6 +525,8 @@ Finding nodes, and a node's own address.
 
 Root sources, other clients, and forks of a pinned state.
 
+- [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
+- [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)
 - [A canonical block that a heal had skipped was `null` by hash](ethereum/skipped-block-is-null.md)
 - [Filters and subscribers lost blocks without a word, and got some twice](ethereum/streams-lose-and-repeat-blocks.md)
 - [An empty bloom hid the logs of its block](ethereum/empty-bloom-hides-logs.md)

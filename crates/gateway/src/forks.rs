@@ -53,6 +53,9 @@ pub struct ForkList {
     listed: Vec<EthFork>,
     /// Each fork that a source has described, in order of time. Backends may describe one time in several ways.
     described: Vec<ForkConfig>,
+    /// The times of each two forks that a source has described as its current one and its next.
+    #[serde(default)]
+    successions: Vec<(u64, u64)>,
     /// The time of the earliest block at which a source has run the [probe](larkspur_evm::probe) with another result.
     #[serde(default)]
     other_evm_from: Option<u64>,
@@ -74,6 +77,13 @@ impl ForkList {
             return false;
         }
         self.has_answer = true;
+        let time_of = |name: &str| config[name]["activationTime"].as_u64();
+        if let Some(times) = time_of("current").zip(time_of("next"))
+            && self.successions.len() < MAX_DESCRIBED
+            && !self.successions.contains(&times)
+        {
+            self.successions.push(times);
+        }
         for fork in ["current", "next"].map(|it| ForkConfig::deserialize(&config[it])) {
             if let Ok(fork) = fork
                 && self.described.len() < MAX_DESCRIBED
@@ -108,6 +118,7 @@ impl ForkList {
         self.described.retain(|it| {
             from(&self.listed, it.activation_time) == from(&listed, it.activation_time)
         });
+        self.successions.retain(|(time, _)| from(&self.listed, *time) == from(&listed, *time));
         self.other_evm_from.take_if(|_| self.listed != listed);
         Self { listed, ..self }
     }
@@ -143,7 +154,7 @@ impl ForkList {
 
     /// A number that changes whenever a source's answer may change some block's rules.
     pub fn revision(&self) -> usize {
-        self.described.len() + usize::from(self.has_answer)
+        self.described.len() + self.successions.len() + usize::from(self.has_answer)
     }
 
     /// The rules for a call at the block with this `header` and `hash`, which is to see this `time`. The operator may have
@@ -197,10 +208,15 @@ impl ForkList {
             }
             None => !in_force.iter().all(agrees),
         };
-        if is_contradicted {
+        // The list has a fork where a source has none between two others, so that fork has been put off.
+        let is_put_off = |(current, next): &(u64, u64)| {
+            (*current..*next).contains(&header.timestamp)
+                && listed_at(*current).is_some_and(|before| Some(before) != listed)
+        };
+        if is_contradicted || (chosen.is_none() && self.successions.iter().any(is_put_off)) {
             return Err(NoRules::Contradicted(header.number));
         }
-        if chosen.is_none() && listed_at(time) != listed {
+        if chosen.is_none() && (listed_at(time) != listed || self.in_force_at(time) != in_force) {
             return Err(NoRules::TimeInOtherFork);
         }
         // An operator's word does not show that the chain has no precompiles of its own.

@@ -128,3 +128,32 @@ fn an_evm_that_was_seen_to_differ_is_remembered_until_it_agrees_or_the_list_is_c
     saved.note_comparison(70, true);
     assert!(!saved.has_other_evm_at(70));
 }
+
+fn with_next(mut answer: Value, time: u64) -> Value {
+    answer["next"] = config(time)["current"].take();
+    answer
+}
+
+#[test]
+fn a_listed_fork_that_the_source_has_put_off_stops_calls_from_its_listed_time() {
+    let later = format!("{}\nblob_max = 99", SHANGHAI.replace("10", "50"));
+    let mut forks = ForkList::new(network(7, &[SHANGHAI, &later].join("\n")).forks);
+    let has_rules = |forks: &ForkList, time| {
+        let header = shanghai_at(time);
+        forks.rules(7, (&header, header.hash_slow()), time, None).is_ok()
+    };
+    // A backend that names no next fork may only have missed it.
+    forks.describe(&config(10), 7);
+    assert!(has_rules(&forks, 50));
+    forks.describe(&with_next(config(10), 90), 7);
+    assert_eq!([49, 50, 89].map(|time| has_rules(&forks, time)), [true, false, false]);
+}
+
+#[test]
+fn a_time_override_may_not_pass_a_described_fork_that_the_list_lacks() {
+    let mut forks = ForkList::new(network(7, SHANGHAI).forks);
+    forks.describe(&with_next(config(10), 90), 7);
+    let header = shanghai_at(20);
+    let refusal = |time| forks.rules(7, (&header, header.hash_slow()), time, None).err();
+    assert_eq!([89, 90].map(refusal), [None, Some(NoRules::TimeInOtherFork)]);
+}

@@ -10,4 +10,4 @@ Fixed. A tester of the clients and connectors found it, against go-ethereum.
 
 **Cost.** A few more calls in each eight rounds of a long walk.
 
-**Test.** `a_node_with_a_floor_follows_its_chain_while_a_backend_has_a_much_longer_one`.
+**Test.** `a_node_with_a_floor_follows_its_chain_while_a_backend_has_a_much_longer_one` and `reads_go_on_while_a_second_source_of_a_much_longer_chain_is_walked`.

@@ -22,6 +22,10 @@ const QUICK_POLLS: u32 = 3;
 /// is polled after each so many rounds of it.
 const ROUNDS_BETWEEN_POLLS: u32 = 8;
 
+/// A source may have pruned a header that the node needs only to compare chains. So many denials in a row, one right after
+/// another, show that no backend has it.
+const DENIALS: u32 = 40;
+
 /// Each backend of a balancer may have a chain of its own, whose walk should go on where it stopped.
 const MAX_RUNS: usize = 16;
 
@@ -65,6 +69,8 @@ pub(super) struct Source {
     pub complaint: Option<SourceError>,
     /// The last head that it named.
     pub named: Option<B256>,
+    /// The last of our heads that it named.
+    pub agreed: Option<BlockRef>,
     /// When it was last asked and gave our head.
     agreed_at: Option<Duration>,
     late_since: Option<Duration>,
@@ -77,8 +83,11 @@ pub(super) struct Source {
     lacked: Option<BlockRef>,
     /// A head newer than ours that it has named, and that could be neither linked nor refused. It may not go back on that.
     pub claim: Option<TrustedHeader>,
-    /// Whether a head of its has ever come to nothing. Reads then wait for its heads only if no other source is well.
+    /// Whether a head of its has come to nothing since it last named ours. Reads then wait for its heads only if no other
+    /// source is well.
     pub is_suspect: bool,
+    /// Whether a head of its has ever been refused. It then stays suspect, since one of its backends is on another chain.
+    has_strayed: bool,
     /// When its last pause ends. Time in which it may not be asked does not count against it.
     paused_until: Duration,
 }
@@ -99,6 +108,7 @@ impl Source {
             checked_stance: stance,
             complaint: None,
             named: None,
+            agreed: None,
             agreed_at: None,
             late_since: None,
             late_polls: 0,
@@ -108,6 +118,7 @@ impl Source {
             lacked: None,
             claim,
             is_suspect: false,
+            has_strayed: false,
             paused_until: Duration::ZERO,
         }
     }
@@ -172,7 +183,7 @@ impl Source {
     }
 
     pub(super) fn on_our_head(&mut self, head: &TrustedHeader) {
-        self.is_suspect |= self.put_walk_aside().is_some();
+        self.put_walk_aside();
         self.agree(head);
         self.throttle.note_poll(0);
     }
@@ -190,7 +201,9 @@ impl Source {
         self.checked_stance = Stance::Agrees;
         self.named = Some(head.hash());
         self.complaint = None;
+        self.agreed = Some(BlockRef::of(head));
         self.agreed_at = Some(self.asked_at);
+        self.is_suspect = self.has_strayed;
         self.late_since = None;
         self.late_polls = 0;
     }
@@ -206,6 +219,11 @@ impl Source {
         let walk = self.walk.take_if(|walk| !is_newer(&walk.head.header, head));
         if walk.is_some_and(|walk| walk.head.header.hash() == head.hash()) {
             self.agree(head);
+        }
+        // It may never answer again. If it does and still differs, that counts anew.
+        if self.stance == Stance::Differs && self.claim.is_none() && self.walk.is_none() {
+            self.stance = Stance::Unheard;
+            self.checked_stance = Stance::Unheard;
         }
     }
 
@@ -309,9 +327,10 @@ impl Source {
         self.throttle.note_round((now - self.asked_at).div_duration_f64(config.patience()));
         if let Some(walk) = &mut self.walk {
             let outcome = walk.on_blocks(answers);
-            if !self.has_genesis
-                && matches!(outcome, Err(SourceError::Lacks(_) | SourceError::Refused(..)))
-            {
+            let is_denied =
+                matches!(outcome, Err(SourceError::Lacks(_) | SourceError::Refused(..)));
+            walk.denials = if is_denied { walk.denials + 1 } else { 0 };
+            if is_denied && !self.has_genesis {
                 walk.call_at_head();
             }
             outcome?;
@@ -341,7 +360,12 @@ impl Source {
         now: Duration,
     ) -> bool {
         let (Some(walk), Some(failure)) = (&self.walk, &self.failure) else { return false };
-        if now < walk.moved_at.max(self.paused_until) + config.patience() {
+        let may_be_pruned = !walk.is_collecting && own.may_leave_gap(walk) && walk.denials > 0;
+        if may_be_pruned && !self.throttle.is_slowing() {
+            self.due_at = self.due_at.min(now + MIN_POLL_INTERVAL);
+        }
+        let is_pruned = may_be_pruned && walk.denials >= DENIALS;
+        if !is_pruned && now < walk.moved_at.max(self.paused_until) + config.patience() {
             return false;
         }
         if own.may_leave_gap(walk) && self.lacked == Some(block) {
@@ -366,6 +390,7 @@ impl Source {
         let walk = self.put_walk_aside()?;
         self.claim = None;
         self.is_suspect = true;
+        self.has_strayed = true;
         self.stance = Stance::Differs;
         self.checked_stance = Stance::Differs;
         self.complaint = Some(why);

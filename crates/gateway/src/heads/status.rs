@@ -51,7 +51,8 @@ impl Follower {
     fn limit(&self, now: Duration) -> Option<u64> {
         let is_awaited = |source: &Source| {
             let is_alive = |moved_at| now < moved_at + self.config.patience();
-            let walk = source.walk.as_ref().filter(|_| !source.is_suspect);
+            let walk =
+                source.walk.as_ref().filter(|it| !source.is_suspect && !it.is_far(&self.own));
             walk.is_some_and(|walk| !walk.is_child && is_alive(walk.moved_at))
         };
         let has = |stance| self.sources.iter().any(|it| it.stance == stance);
@@ -64,9 +65,14 @@ impl Follower {
         if has(Stance::Differs) {
             return None;
         }
-        // A source that has failed takes nothing back, and a standby that lags must not either.
+        // A source that has failed takes nothing back, and a standby that lags must not either. But neither vouches for
+        // a block that it has never named.
+        let canonical = &self.own.canonical;
         let limits = self.sources.iter().filter_map(|source| match source.stance {
-            Stance::Agrees => Some(Some(u64::MAX)),
+            Stance::Agrees if source.agreed == canonical.head() => Some(Some(u64::MAX)),
+            Stance::Agrees => {
+                Some(source.agreed.filter(|it| canonical.has(*it)).map(|it| it.number))
+            }
             Stance::Behind(limit) => Some(limit),
             Stance::Unheard | Stance::Differs => None,
         });

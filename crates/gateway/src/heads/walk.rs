@@ -186,6 +186,8 @@ pub(super) struct Walk {
     pub is_linked: bool,
     /// The rounds of calls that have got it further since it stopped collecting, or since the last poll.
     pub deep_rounds: u32,
+    /// The rounds in a row in which the source has lacked what was asked.
+    pub denials: u32,
     origin: Origin,
     head_call: HeadCall,
     /// An ancestor that an earlier walk has reached.
@@ -208,6 +210,7 @@ impl Walk {
             fetched: vec![head.header.clone()],
             is_linked: false,
             deep_rounds: 0,
+            denials: 0,
             origin,
             head_call: HeadCall::NotMade,
             shortcut: None,
@@ -219,6 +222,11 @@ impl Walk {
     /// Whether the rest of it may show that its head is of another chain.
     pub(super) fn may_prove_foreign(&self) -> bool {
         self.origin != Origin::Chain(self.head.header.network)
+    }
+
+    /// Whether it has gone further than a reorganisation could need. It may then go on for hours.
+    pub(super) fn is_far(&self, own: &Own) -> bool {
+        self.head.header.number - self.run().lower.number > own.window + DEEPEST_REORG
     }
 
     pub(super) fn run(&self) -> Run {
@@ -240,6 +248,7 @@ impl Walk {
             Some(skipped) if skipped > 0 => skipped,
             _ => ours.min(self.head.header.number) - self.lowest.number,
         };
+        let width = if self.denials > 1 && !self.is_collecting { 1 } else { width };
         calls_down_from(self.lowest, likely.min(width as u64))
     }
 

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use alloy_consensus::Header;
-use alloy_primitives::{Address, B256};
+use alloy_primitives::{Address, B256, Bloom};
 use larkspur_gateway::answers::{AnswerError, Answers, BlockRef, Filter, Unproved};
 use larkspur_gateway::{Call, SourceError, Upstream};
 use serde::Deserialize;
@@ -242,7 +242,7 @@ fn each_attempt_at_an_old_hash_gets_further_however_few_calls_it_has_time_for() 
 #[test]
 fn the_logs_of_a_block_whose_header_has_an_empty_bloom_are_found() {
     let mut chain = chain_of(CHAIN_ID, 1);
-    chain.leaves_blooms_empty = true;
+    chain.false_bloom = Some(Bloom::ZERO);
     let block = chain.mine(&[sign(CHAIN_ID, 3, 0, 0)]).clone();
     let logs = Value::from_iter(block.logs().cloned());
     assert_ne!(logs, json!([]));
@@ -253,6 +253,19 @@ fn the_logs_of_a_block_whose_header_has_an_empty_bloom_are_found() {
         assert_eq!(node.ask(&source, |it| it.logs_in_block(block.hash, &filter)).unwrap(), logs);
         assert_eq!(node.with(&source, |it| it.all_logs(block.hash)).unwrap().len(), 2);
     }
+}
+
+#[test]
+#[should_panic = "the search has missed the logs"]
+fn known_issue_a_search_finds_the_logs_that_a_bloom_leaves_out_although_it_is_not_empty() {
+    let mut chain = chain_of(CHAIN_ID, 1);
+    chain.false_bloom = Some(Bloom::with_last_byte(1));
+    let hash = chain.mine(&[sign(CHAIN_ID, 3, 0, 0)]).hash;
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    assert_eq!(node.with(&source, |it| it.all_logs(hash)).unwrap().len(), 2);
+    let filter = Filter { addresses: vec![crate::model::emitter(0)], topics: Vec::new() };
+    let found = node.ask(&source, |it| it.logs_in_block(hash, &filter)).unwrap();
+    assert_ne!(found, json!([]), "the search has missed the logs");
 }
 
 #[test]

@@ -142,7 +142,8 @@ pub(crate) struct Model {
     pub pool: Vec<TxEnvelope>,
     /// What the next block has, but for its number, its parent and what its body decides.
     pub template: Header,
-    pub leaves_blooms_empty: bool,
+    /// The bloom of the next blocks, if that is not to be the right one.
+    pub false_bloom: Option<Bloom>,
 }
 
 impl Model {
@@ -153,7 +154,7 @@ impl Model {
             abandoned: Vec::new(),
             pool: Vec::new(),
             template,
-            leaves_blooms_empty: false,
+            false_bloom: None,
         };
         model.mine(&[]);
         model
@@ -186,7 +187,7 @@ impl Model {
             receipts_root: calculate_receipt_root(&receipts),
             ommers_hash: calculate_ommers_root(&uncles),
             withdrawals_root: Some(calculate_withdrawals_root(&withdrawals)),
-            logs_bloom: if self.leaves_blooms_empty { Bloom::ZERO } else { bloom },
+            logs_bloom: self.false_bloom.unwrap_or(bloom),
             base_fee_per_gas: Some(BASE_FEE),
             gas_used: receipts.last().map_or(0, ReceiptEnvelope::cumulative_gas_used),
             blob_gas_used: Some(transactions.iter().filter_map(|it| it.blob_gas_used()).sum()),

@@ -1,113 +1,10 @@
 //! Heads that are far from the node's blocks: after an absence, of another chain with the same id, or from the future.
 
-use std::time::Duration;
+use alloy_primitives::B256;
+use larkspur_gateway::{BlockRef, FollowerNotes};
 
-use alloy_consensus::Header;
-use alloy_primitives::{B256, U64};
-use larkspur_chain::TrustedHeader;
-use larkspur_gateway::{
-    BlockRef, Due, Follower, FollowerConfig, FollowerNotes, SourceError, vouched_header,
-};
-use serde_json::{Value, json};
-
+use crate::staged::{Chain, Node, SECOND};
 use crate::world::CHAIN_ID;
-use crate::{STEP, WINDOW};
-
-/// The blocks that one backend has. Each has a transaction that is signed for the chain with this id.
-#[derive(Clone)]
-struct Chain {
-    id: u64,
-    blocks: Vec<Value>,
-}
-
-impl Chain {
-    /// It has pruned the blocks before number `first`. Each `name` has other blocks.
-    fn new(name: u8, id: u64, first: u64) -> Self {
-        let header =
-            Header { number: first, mix_hash: B256::repeat_byte(name), ..Header::default() };
-        Self { id, blocks: vec![json_of(&header, id)] }
-    }
-
-    fn grow(&mut self, count: u64, timestamp: u64) -> &mut Self {
-        for _ in 0..count {
-            let parent = self.head();
-            let (number, parent_hash) = (parent.number + 1, parent.hash());
-            let header = Header { number, parent_hash, timestamp, ..Header::default() };
-            self.blocks.push(json_of(&header, self.id));
-        }
-        self
-    }
-
-    fn header(&self, index: usize) -> TrustedHeader {
-        vouched_header(&self.blocks[index], CHAIN_ID).unwrap()
-    }
-
-    fn head(&self) -> TrustedHeader {
-        self.header(self.blocks.len() - 1)
-    }
-
-    fn block(&self, name: &Value) -> Option<&Value> {
-        let mut blocks = self.blocks.iter().rev();
-        blocks.find(|it| name == "latest" || it["hash"] == *name || it["number"] == *name)
-    }
-}
-
-fn json_of(header: &Header, chain_id: u64) -> Value {
-    let mut json = json!(header);
-    json["hash"] = json!(header.hash_slow());
-    json["transactions"] = json!([{ "chainId": U64::from(chain_id) }]);
-    json
-}
-
-struct Node {
-    follower: Follower,
-    now: Duration,
-    head: Option<B256>,
-    calls: usize,
-}
-
-impl Node {
-    /// One whose store holds the newest `held` blocks of `chain`.
-    fn at(chain: &Chain, held: usize, genesis: Option<B256>, notes: FollowerNotes) -> Self {
-        let config = FollowerConfig {
-            chain_id: CHAIN_ID,
-            genesis,
-            trusts_source: false,
-            root_interval: Duration::from_secs(1),
-            window: WINDOW,
-            sources: 1,
-        };
-        let held = (chain.blocks.len() - held..chain.blocks.len()).map(|it| chain.header(it));
-        let follower = Follower::new(config, notes, held.collect(), None);
-        Self { follower, now: Duration::ZERO, head: None, calls: 0 }
-    }
-
-    /// Runs for so many steps. The `first` backend names the head, and any gives a block by its hash.
-    fn run(&mut self, steps: usize, first: &Chain, others: &[&Chain]) {
-        for _ in 0..steps {
-            self.now += STEP;
-            let Due::Calls(calls) = self.follower.due(0, self.now) else { continue };
-            self.calls += calls.len();
-            let answer = |(method, params): (&str, Value)| match method {
-                "eth_chainId" => Ok(json!(U64::from(CHAIN_ID))),
-                "eth_call" => Err(SourceError::NoMethod("eth_call", None)),
-                _ => Ok(json!([first].iter().chain(others).find_map(|it| it.block(&params[0])))),
-            };
-            let answers = calls.into_iter().map(answer).collect();
-            if let Some(branch) = self.follower.on_answers(0, answers, Duration::ZERO, self.now) {
-                self.head = branch.last().map(TrustedHeader::hash);
-            }
-        }
-    }
-
-    fn trouble(&self) -> String {
-        self.follower.status(self.now).troubles[0].as_ref().unwrap().to_string()
-    }
-
-    fn reads_at(&self, chain: &Chain) -> bool {
-        self.head == Some(chain.head().hash()) && self.follower.status(self.now).limit.is_some()
-    }
-}
 
 fn with_floor(chain: &Chain) -> FollowerNotes {
     let head = chain.head();
@@ -191,8 +88,9 @@ fn a_source_that_has_pruned_the_way_to_the_floor_is_reported_with_the_way_out() 
     let way_out = format!("--forget-finalized {}", before.head().hash());
     assert!(node.trouble().contains(&way_out), "{}", node.trouble());
 
-    let mut node = Node::at(&before, 2, None, FollowerNotes::default());
-    node.run(200, &chain, &[]);
+    // Without a floor it comes back within a third of a root interval.
+    let mut node = Node::with_sources((1, 30 * SECOND), &before, 2, None, FollowerNotes::default());
+    node.run(500, &chain, &[]);
     assert!(node.reads_at(&chain));
 }
 
@@ -209,4 +107,34 @@ fn a_head_from_the_future_gives_way_to_a_branch_that_is_as_long() {
     node.run(20, chain.grow(1, 2), &[]);
     assert!(node.reads_at(&chain));
     assert_ne!(node.follower.notes(node.now).newest, Some(early.head()));
+}
+
+#[test]
+fn reads_go_on_while_a_second_source_of_a_much_longer_chain_is_walked() {
+    let mut ours = Chain::new(1, CHAIN_ID, 0);
+    let mut other = Chain::new(2, CHAIN_ID, 20_000_000);
+    ours.grow(5, 1);
+    other.grow(2_000, 2);
+    let mut node = Node::with_sources((2, SECOND), &ours, 2, None, FollowerNotes::default());
+    for step in 0..120 {
+        node.run(1, &ours, &[]);
+        node.serve(1, &other, &[]);
+        assert!(step < 80 || (node.follower.is_linking(1) && node.reads_at(&ours)), "step {step}");
+    }
+}
+
+#[test]
+#[should_panic = "it has taken the other chain's head"]
+fn known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head() {
+    let mut ours = Chain::new(1, CHAIN_ID, 0);
+    let mut other = Chain::new(2, CHAIN_ID, 1_000);
+    ours.grow(200, 1);
+    other.grow(50, 2);
+    let head_after = |notes| {
+        let mut node = Node::at(&ours, 200, Some(ours.header(0).hash()), notes);
+        node.run(400, &other, &[]);
+        node.head
+    };
+    assert_eq!(head_after(with_floor(&ours)), None);
+    assert_eq!(head_after(FollowerNotes::default()), None, "it has taken the other chain's head");
 }

@@ -2,6 +2,8 @@
 //! chain, with restarts and long absences. `HEADS_SEEDS=FIRST..END` chooses other seeds.
 
 mod long_walks;
+mod staged;
+mod standbys;
 mod world;
 
 use std::cell::{Cell, RefCell};

@@ -46,7 +46,7 @@ const OBJECTIONS: [&str; 37] = [
     "blobless blob transaction",
     "kzg verification error",
     "wrong sidecar format",
-    "must have at least one authorization tuple",
+    "transaction with empty auth list",
     "typed transaction too short",
     "rlp:",
     "block range",

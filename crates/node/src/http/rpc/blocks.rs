@@ -116,7 +116,8 @@ pub(super) fn find(source: &dyn StateSource, id: BlockId) -> Result<Found, Error
         BlockId::Number(number) if number > newest => Ok(null),
         BlockId::Hash(hash) if !head.is_from_root_source() => {
             let has_whole_window = lowest.number.saturating_sub(1) <= source.window_start();
-            if has_whole_window && hash != lowest.parent { Ok(null) } else { Err(not_held) }
+            let is_next = lowest.parent_ref().is_some_and(|parent| parent.hash == hash);
+            if has_whole_window && !is_next { Ok(null) } else { Err(not_held) }
         }
         BlockId::Hash(hash) if has_source => Ok(Found::AtSource(head, BlockRef::Hash(hash))),
         // A block that was given above the newest would be null by its number.

@@ -569,3 +569,33 @@ fn one_client_cannot_spend_more_of_the_sources_quota_than_the_stated_rate() {
         r#"larkspur_root_source_calls_total{method="eth_getTransactionByHash",purpose="clients"}"#;
     assert!(metrics.contains(&format!("{series} {}\n", spent.load(SeqCst))), "{metrics}");
 }
+
+#[test]
+#[should_panic = "the call has run under the listed rules"]
+fn known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls() {
+    // The source's chain has other rules than the listed ones. At first its result of the probe shows that.
+    let mut proved = Proved::start(1, "");
+    proved
+        .it
+        .place
+        .write("network.toml", &format!("{NETWORK}[[forks]]\nname = 'cancun'\ntime = 0"));
+    proved.it = proved.it.restart();
+    proved.chain.lock().template.timestamp += 1;
+    let call = |proved: &Proved, block: &str| {
+        proved.it.node.call("eth_call", json!([{ "data": "0x00" }, block]))
+    };
+    proved.mine(&[]);
+    proved.serve(|method, _, reply| {
+        if method == "eth_call" {
+            *reply = json!({ "result": format!("0x{:064x}{:064x}", 0x6c61_726b, 1) });
+        }
+    });
+    assert_eq!(call(&proved, "0x2")["error"]["code"], -32004);
+    proved.serve(|_, _, _| {});
+    proved.mine(&[]);
+    proved.it = proved.it.restart();
+    assert_eq!(call(&proved, "0x3")["error"]["code"], -32004);
+    let earlier = call(&proved, "0x1");
+    assert!(earlier["result"] == "0x" || earlier["error"]["code"] == -32004, "{earlier}");
+    assert_eq!(earlier["error"]["code"], -32004, "the call has run under the listed rules");
+}
