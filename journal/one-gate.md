@@ -18,3 +18,9 @@ A flag, an exclusive file lock and a look into `/proc` are gone.
 | How does `block` know a stopped node's epoch and trust period? | Require `--network`; or record it. | A node without peers notes its network file at each start. |
 
 None of this was timed. A read takes the lock on the chain's snapshot once, where it took that lock three times.
+
+## One way to end a block
+
+`apply` and `replay` share one check of their blocks, every new base is written by `write_and_hold`, which alone notes a block as checked, and one function of the engine's jobs then saves the blocks and raises the anchor.
+The commit and the anchor are still two writes, and `Store::commit` and the public `save_*` calls remain, since the store's crash tests are built on them.
+The three ways to work out a root remain too. `a_plan_a_walk_of_the_index_and_a_view_give_one_root_for_any_run_of_blocks` holds them against each other and against a model, and has found no difference.

@@ -55,7 +55,7 @@ mod store;
 mod write;
 
 pub use block_log::{ChainNotes, Highest, OpenBlock, SavedBlock, Skip, SourceNotes, Tagged};
-pub use bodies::decode_block;
+pub use bodies::{decode_block, decode_blocks};
 pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};
 pub use disk_use::DiskUse;

@@ -19,7 +19,7 @@ use crate::error::require;
 use crate::position::{NextBlock, Step};
 use crate::read::PartsRead;
 use crate::write::{Changes, Durability, Portions, StorageRoots, account_without_code, root_after};
-use crate::{CheckedBlocks, Error, Gaps, Result, decode_block};
+use crate::{CheckedBlocks, Error, Gaps, Result, decode_blocks};
 
 /// The lists of a plan take about this many times the size of its blocks, however short their deltas are.
 const LEAST_BLOCK_COST: usize = 12;
@@ -71,10 +71,7 @@ impl Store {
     /// Applies consecutive encoded blocks, each with its header, as one step. The first must follow the
     /// [tip](Self::tip) or the base. A validator's must follow the base while the store has that.
     pub fn apply(&mut self, blocks: &[(TrustedHeader, Bytes)], sender: Sender) -> Result<Applied> {
-        require(!blocks.is_empty(), "there is no block to apply")?;
-        let are_consecutive =
-            blocks.is_sorted_by(|a, b| b.0.number.checked_sub(a.0.number) == Some(1));
-        require(are_consecutive, "the blocks must be consecutive")?;
+        check_run(blocks)?;
         if let Some(head) = self.head() {
             let (last, _) = &blocks[blocks.len() - 1];
             require(last.number > head.number || *last == head, DOES_NOT_FOLLOW)?;
@@ -327,10 +324,15 @@ pub(super) fn check_form(blocks: &[impl BlockChanges]) -> Result<()> {
     blocks.iter().try_for_each(|block| block.check().map_err(refuse))
 }
 
-/// The blocks of `run`, and the header of the last. A signed block that does not decode is left out, which
-/// then shows in the root.
+/// Refuses blocks that cannot be applied as one step.
+pub(super) fn check_run(run: &[(TrustedHeader, Bytes)]) -> Result<()> {
+    require(!run.is_empty(), "there is no block to apply")?;
+    let are_consecutive = run.is_sorted_by(|a, b| b.0.number.checked_sub(a.0.number) == Some(1));
+    require(are_consecutive, "the blocks must be consecutive")
+}
+
+/// The blocks of `run`, and the header of the last.
 pub(super) fn decode(run: &[(TrustedHeader, Bytes)]) -> (Vec<BlockBody>, &TrustedHeader) {
     let (header, _) = run.last().expect("there is a block to apply");
-    let blocks = run.iter().filter_map(|(header, block)| decode_block(header.signed(), block));
-    (blocks.collect(), header)
+    (decode_blocks(run), header)
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::{Path, Tree};
 
+use super::writes::Evidence;
 use super::{Store, Written};
 use crate::meta::Meta;
 use crate::position::{NextBlock, Progress, Replayed};
@@ -124,7 +125,7 @@ impl Store {
             self.make_room_to_heal(&|| true)?;
         }
         loop {
-            let (changes, mut meta) = self.plan_next(set, &mut piece)?;
+            let (changes, meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
             if !is_large && self.compact_beside_base(bytes)? {
                 continue;
@@ -150,10 +151,9 @@ impl Store {
                 Goal::Complete(header) | Goal::Checked(header)
                     if meta.root == header.root && self.leaves_no_debt(&changes) =>
                 {
-                    if matches!(goal, Goal::Checked(_)) {
-                        meta.checked.add(self.position().base(), header);
-                    }
-                    self.write_complete(changes, meta, header.clone())?
+                    let is_checked = matches!(goal, Goal::Checked(_));
+                    let evidence = if is_checked { Evidence::Blocks } else { Evidence::Root };
+                    self.write_complete(changes, meta, header.clone(), evidence)?
                 }
                 goal if is_proven => self.write_proven(changes, meta, goal.progress())?,
                 goal => self.write_of_blocks(changes, meta, goal.progress(), is_large)?,

@@ -16,8 +16,9 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{BlockBody, TrustedHeader};
 use larkspur_trie::Path;
 
-use super::blocks::{DOES_NOT_FOLLOW, decode};
+use super::blocks::{DOES_NOT_FOLLOW, check_run, decode};
 use super::pieces::Goal;
+use super::writes::Evidence;
 use super::{Applied, Store};
 use crate::error::require;
 use crate::files::{Log, Read};
@@ -134,8 +135,8 @@ impl Store {
         check: RootCheck,
         go_on: impl Fn() -> bool,
     ) -> Result<Option<Applied>> {
-        let parent = blocks.first().map(|(first, _)| first.parent);
-        require(parent.is_some() && parent == self.tip().map(|tip| tip.hash()), DOES_NOT_FOLLOW)?;
+        check_run(blocks)?;
+        require(self.tip().is_some_and(|tip| tip.hash() == blocks[0].0.parent), DOES_NOT_FOLLOW)?;
         let is_from_base = self.head().is_some();
         if is_from_base {
             let bytes: u64 = blocks.iter().map(|(_, block)| block.len() as u64).sum();
@@ -157,7 +158,7 @@ impl Store {
             }
         }
 
-        let mut meta = self.writer.meta().clone();
+        let meta = self.writer.meta().clone();
         // They may name code that they do not bring, and that has been collected since their root was compared.
         if !self.is_complete_at(header.root) {
             let written_to = Some(header.clone());
@@ -165,10 +166,8 @@ impl Store {
             self.write_unchecked(Changes::default(), meta, progress, Durability::Now, false)?;
             return Ok(Some(Applied::Waiting(self.written(debts, true))));
         }
-        if is_from_base {
-            meta.checked.add(self.position().base(), header);
-        }
-        self.write_and_hold(Changes::default(), meta, header.clone())?;
+        let evidence = if is_from_base { Evidence::Blocks } else { Evidence::Root };
+        self.write_and_hold(Changes::default(), meta, header.clone(), evidence)?;
         // More blocks have been missed meanwhile. Compaction can wait for those, since each replay first makes its room.
         self.maintenance.skip_step(&self.writer);
         self.drop_roots_without_room(0);

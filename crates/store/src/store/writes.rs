@@ -15,6 +15,15 @@ use crate::write::{
 };
 use crate::{DebtChange, Error, Packed, Proofs, Result, proof_log};
 
+/// What shows that the store is at a header.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Evidence {
+    /// Blocks have led there from all of the base's state. If that was one block, the node may confirm it.
+    Blocks,
+    /// It has that root, which may be the work of a heal.
+    Root,
+}
+
 impl Store {
     /// Makes the local tree agree with `proven` in the spans that it covers.
     ///
@@ -153,7 +162,7 @@ impl Store {
     /// Like [`Self::commit`], for a header that need not descend from the head, as after a reorg. The prepared blocks
     /// then have to undo what the old branch has changed.
     pub fn replace_head(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
-        let Prepared { after, changes, mut meta } = prepared;
+        let Prepared { after, changes, meta } = prepared;
         let is_current =
             after == (self.writer.version(), self.writer.last_commit()) && self.head().is_some();
         if !is_current || meta.root != header.root || !changes.debts.is_empty() {
@@ -162,8 +171,7 @@ impl Store {
         if !self.fits(changes.records.len() as u64) {
             return Err(Error::TooLarge);
         }
-        meta.checked.add(self.position().base(), &header);
-        self.write_complete(changes, meta, header).map(drop)
+        self.write_complete(changes, meta, header, Evidence::Blocks).map(drop)
     }
 
     /// Makes the state durable, and then holds it as `header`'s. It must be complete at that root.
@@ -172,7 +180,8 @@ impl Store {
             return Err(Error::Incomplete(header.root));
         }
         self.writer.forget_filled_holes();
-        self.write_complete(Changes::default(), self.writer.meta().clone(), header).map(drop)
+        self.write_complete(Changes::default(), self.writer.meta().clone(), header, Evidence::Root)
+            .map(drop)
     }
 
     /// Makes a write after which the store is complete at `header`, and holds that.
@@ -181,19 +190,24 @@ impl Store {
         changes: Changes,
         meta: Meta,
         header: TrustedHeader,
+        evidence: Evidence,
     ) -> Result<Written> {
-        let debts = self.write_and_hold(changes, meta, header)?;
+        let debts = self.write_and_hold(changes, meta, header, evidence)?;
         self.maintain()?;
         Ok(self.written(debts, true))
     }
 
-    /// The same with no step of maintenance after it. Returns its changes to debts.
+    /// The same with no step of maintenance after it. Returns its changes to debts. Every block, replay and heal ends here.
     pub(super) fn write_and_hold(
         &mut self,
         mut changes: Changes,
         mut meta: Meta,
         header: TrustedHeader,
+        evidence: Evidence,
     ) -> Result<Vec<DebtChange>> {
+        if evidence == Evidence::Blocks {
+            meta.checked.add(self.position().base(), &header);
+        }
         self.writer.drop_orphans(&mut meta, &mut changes)?;
         meta.chains_left = self.enter_chain_of(&header)?;
         let meta = meta.after(Step::Declare(header.clone()));

@@ -71,7 +71,11 @@ fn a_header_that_does_not_follow_the_head_is_neither_committed_nor_applied() {
     }
     let encoded = (right.clone(), blocks[0].encode());
     assert_refuses(&disk, "no block", || store.apply(&[], Sender::Peer));
-    assert_refuses(&disk, "consecutive", || store.apply(&[encoded.clone(), encoded], Sender::Peer));
+    let twice = [encoded.clone(), encoded];
+    assert_refuses(&disk, "consecutive", || store.apply(&twice, Sender::Peer));
+    assert_refuses(&disk, "consecutive", || {
+        store.replay(&twice, larkspur_store::RootCheck::Late, || true)
+    });
     assert_refuses(&disk, "does not follow", || {
         store.apply(&[(earlier, blocks[0].encode())], Sender::Peer)
     });

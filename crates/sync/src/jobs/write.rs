@@ -4,7 +4,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{
     Applied, ChainNotes, Debt, DebtChange, NextBlock, Packed, Proofs, Reader, Result, RootCheck,
-    SavedBlock, Sender, Store, Submitted, Written, decode_block,
+    SavedBlock, Sender, Store, Submitted, Written, decode_blocks,
 };
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -180,9 +180,7 @@ impl Write {
         if !self.is_read_ahead {
             return self.make(store, go_on);
         }
-        let blocks = self.change.blocks().iter();
-        let bodies = blocks.filter_map(|(header, it)| decode_block(header.signed(), it));
-        store.with_parts_of(&Vec::from_iter(bodies), |store| self.make(store, go_on))
+        store.with_parts_of(&decode_blocks(self.change.blocks()), |store| self.make(store, go_on))
     }
 
     fn make(self, store: &mut Store, go_on: impl Fn() -> bool) -> Result<Option<WriteResult>> {
@@ -216,14 +214,10 @@ impl Write {
                 Outcome::Declared
             }
             Change::RollOverDebts(blocks, next_block) => {
-                let bodies =
-                    blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
-                Outcome::Stored(store.roll_forward_over_debts(&Vec::from_iter(bodies), next_block)?)
+                Outcome::Stored(store.roll_forward_over_debts(&decode_blocks(&blocks), next_block)?)
             }
             Change::RollForward(blocks, next_block) => {
-                let bodies =
-                    blocks.iter().filter_map(|(header, it)| decode_block(header.signed(), it));
-                Outcome::Stored(store.roll_forward(&Vec::from_iter(bodies), next_block)?)
+                Outcome::Stored(store.roll_forward(&decode_blocks(&blocks), next_block)?)
             }
             Change::Blocks { blocks, is_after_absence } => {
                 note_merged(&blocks, is_after_absence, &store.reader());
@@ -232,7 +226,7 @@ impl Write {
             Change::Replay { blocks, check, is_after_absence } => {
                 note_merged(&blocks, is_after_absence, &store.reader());
                 let Some(applied) = store.replay(&blocks, check, go_on)? else { return Ok(None) };
-                keep_if_right(&applied, &blocks, store)?;
+                finish(&blocks, None, &applied, store)?;
                 Outcome::Applied(applied)
             }
             Change::Reserve(bytes) => {
@@ -240,7 +234,10 @@ impl Write {
                 Outcome::Saved
             }
             Change::Submitted { block, header, role } => {
-                Outcome::Applied(submit(block, header, role, store)?)
+                let blocks = [(header, block)];
+                let applied = store.apply(&blocks, Sender::Validator)?;
+                finish(&blocks, Some(role), &applied, store)?;
+                Outcome::Applied(applied)
             }
             Change::Confirmed(block, header) => {
                 store.save_submitted(&Submitted { header, block })?;
@@ -274,15 +271,27 @@ fn note_merged(blocks: &[(TrustedHeader, Bytes)], is_after_absence: bool, reader
     }
 }
 
-fn keep_if_right(
-    applied: &Applied,
+/// Raises the anchor if `blocks` have taken the store to a new base, and keeps them for peers. They have a `role` if a
+/// validator has brought them, and only the newest that the store has checked is recorded as confirmed.
+fn finish(
     blocks: &[(TrustedHeader, Bytes)],
-    store: &Store,
+    role: Option<Role>,
+    applied: &Applied,
+    store: &mut Store,
 ) -> Result<()> {
-    if matches!(applied, Applied::Checked | Applied::Unchecked(_)) {
-        store.save_applied(&Vec::from_iter(blocks.iter().map(SavedBlock::of)))?;
+    match (applied, role, blocks) {
+        (Applied::Checked, Some(Role::Newest), [(header, block)]) => {
+            store.save_submitted(&Submitted { header: header.clone(), block: block.clone() })
+        }
+        // Nothing shows that this block is right, so no peer may get it.
+        (Applied::Unchecked(_), Some(_), _) => store.save_applied(&[]),
+        (Applied::Checked | Applied::Unchecked(_), ..) => {
+            store.save_applied(&Vec::from_iter(blocks.iter().map(SavedBlock::of)))
+        }
+        (Applied::Waiting(_) | Applied::WrongRoot | Applied::NoRoom | Applied::MustReopen, ..) => {
+            Ok(())
+        }
     }
-    Ok(())
 }
 
 /// Applies peers' blocks, and keeps the last of them for other peers if they are right.
@@ -291,26 +300,11 @@ fn follow(mut blocks: &[(TrustedHeader, Bytes)], store: &mut Store) -> Result<Ap
         let run;
         (run, blocks) = blocks.split_at(store.blocks_to_merge(blocks));
         let applied = store.apply(run, Sender::Peer)?;
-        keep_if_right(&applied, run, store)?;
+        finish(run, None, &applied, store)?;
         if blocks.is_empty() || !matches!(applied, Applied::Checked) {
             return Ok(applied);
         }
     }
-}
-
-/// Applies a validator's block, and keeps it for peers if it is right.
-fn submit(block: Bytes, header: TrustedHeader, role: Role, store: &mut Store) -> Result<Applied> {
-    let blocks = [(header.clone(), block.clone())];
-    let applied = store.apply(&blocks, Sender::Validator)?;
-    match applied {
-        Applied::Checked if role == Role::Newest => {
-            store.save_submitted(&Submitted { header, block })?
-        }
-        Applied::Checked => store.save_applied(&blocks.each_ref().map(SavedBlock::of))?,
-        Applied::Unchecked(_) => store.save_applied(&[])?,
-        Applied::Waiting(_) | Applied::WrongRoot | Applied::NoRoom | Applied::MustReopen => {}
-    }
-    Ok(applied)
 }
 
 /// A job that makes every finished write durable, and saves the blocks that wait for an earlier
