@@ -45,7 +45,7 @@ A planned move to a follower must not need a flag, so a node that is stopped now
 | a fact in the store, or in a file | It is copied with the folder, and outlasts a crash. |
 | asking over HTTP | `block` needs only the folder, and may run in another network namespace. |
 | `flock` | A command can test it only by taking it. |
-| a POSIX lock, tested with `F_GETLK` | Chosen. Shared means running, and exclusive means caught up. |
+| a POSIX lock, tested with `F_GETLK` | Chosen then: shared meant running, and exclusive meant caught up. [`block` now asks the node](one-gate.md). |
 
 The file's length says whether the node was given peers. That is a setting of the last run, and must not go back with a restored `state/`.
 
