@@ -99,6 +99,20 @@ fn a_restart_below_the_highest_number_takes_consent_and_the_old_chain_is_then_cl
 }
 
 #[test]
+#[should_panic = "a rehearsal has closed the real chain"]
+fn known_issue_a_key_that_has_signed_in_a_rehearsal_signs_the_real_chains_next_block() {
+    let mut record = after(&[block(1), restarted(2)]);
+    let Err(refusal) = record.add(&block(2), ALONE) else { return };
+    let consent = Consent { sign_below: &[restarted(2).hash()], ..ALONE };
+    assert_eq!(
+        record.add(&block(2), consent),
+        Ok(()),
+        "it is worse: no person can lift {refusal:?}"
+    );
+    panic!("a rehearsal has closed the real chain");
+}
+
+#[test]
 fn the_number_that_a_person_gave_for_an_old_key_holds_on_every_network() {
     for genesis in [1, 2].map(B256::repeat_byte) {
         let at = |number| Header { genesis, ..block(number) };
