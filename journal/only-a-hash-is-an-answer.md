@@ -33,7 +33,7 @@ A node that is about to confirm a block names that block as its tip. So two node
 ## What is left
 
 - A witness of an earlier release cannot say that it knows of a header that it cannot verify, and vouches for block 1 by its announcements alone.
-- A node is remembered only if discovery has its record, and the record says that it holds a state. A disk from before that, or a backup, has no `peers.txt`.
+- A node is remembered only if discovery has its record, and the record says that it holds a state. A disk from before that has no `peers.txt`, and neither has a backup of release 0.4.0.
 - [Any peer that shows the block's own header](bugs/blocks/one-header-vouches-for-a-draft.md) still lets the node confirm it. That peer could also bring the block, which the node would follow.
 
 ## Wrong guesses

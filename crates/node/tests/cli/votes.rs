@@ -533,3 +533,32 @@ fn a_node_that_is_far_behind_and_has_no_peer_takes_the_missing_blocks_from_one_s
     assert_eq!(said.matches("the node took block").count(), 70);
     behind.wait_for_block(70);
 }
+
+#[test]
+fn a_node_that_names_no_peer_does_not_vote_from_its_backup_until_a_peer_that_it_remembers_has_answered()
+ {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let follower = place.start(&format!("{RUN} --datadir own {PLAIN_PEER}{}", node.enode()));
+    wait_until("the node remembers its follower", || place.path("data/peers.txt").exists());
+    place.output("backup --datadir data --to copy");
+    let stream = place.command("backup --datadir data --to -").output().unwrap().stdout;
+    fs::write(place.path("stream.tar"), stream).unwrap();
+    place.output("restore --from stream.tar --datadir streamed");
+    set_balance(&place, "data", KEPT, 20);
+    follower.wait_for_block(2);
+    node.stop();
+
+    follower.signal(Signal::STOP);
+    for datadir in ["copy", "streamed"] {
+        place.refuses(&format!("block changes.json --datadir {datadir}"), 1, &["peer"]);
+    }
+    let restored = place.start(&format!("{RUN} --datadir copy"));
+    restored.wait_until("it waits for its follower", |status| status["voting"] == "no_witness");
+    place.refuses("block changes.json --datadir copy", 1, &["larkspur go-on"]);
+    follower.signal(Signal::CONT);
+    restored.wait_for_block(2);
+    restored.wait_until("it needs no peer any more", |status| status["voting"] == "alone");
+    follower.stop();
+    set_balance(&place, "copy", KEPT, 30);
+}

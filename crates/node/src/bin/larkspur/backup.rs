@@ -170,10 +170,21 @@ pub(crate) fn copy(
         Ok(sync_name(&to.state()).inspect_err(|_| drop(fs::rename(to.state(), &draft)))?)
     };
     write().inspect_err(|_| clean_up())?;
+    copy_peers(from, to).context("the copy has the state, but not the node's peers.txt")?;
     if let Some(head) = store.head() {
         extras::save(&head, from, to);
     }
     Ok(store.head())
+}
+
+/// A node that names no peer asks these whether its disk is an old copy, which a backup always is.
+fn copy_peers(from: &DataDir, to: &DataDir) -> io::Result<()> {
+    if !from.peers().exists() || to.peers().exists() {
+        return Ok(());
+    }
+    fs::copy(from.peers(), to.peers())?;
+    File::open(to.peers())?.sync_all()?;
+    sync_name(&to.peers())
 }
 
 /// A link or a copy has all the damage that the store has, and the node may not have found it yet.
