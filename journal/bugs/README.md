@@ -50,6 +50,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [The status says `downloading` just after a full disk or a rollback](operating/downloading-after-a-reopening.md) | `known_issue_a_complete_node_is_not_said_to_download_while_its_store_is_reopened` |
 | [A node that has given up its block fetches saved blocks again after a crash](blocks/saved-blocks-after-giving-up.md) | `known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash` |
 | [A block of a second chain is fetched again and again](blocks/misdated-rival-is-fetched-again.md) | `known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once` |
+| [Without parity, a merged page does not come back after a compaction](../one-recovery.md#what-is-left) | `known_issue_a_merged_page_without_parity_comes_back_from_its_old_pages_after_a_compaction` |
 | [A kill can cost the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_kill_at_any_call` |
 | [A stop after a very large deletion costs the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_stop_after_a_block_that_destroys_many_pages` |
 | [A reader of a tiny store takes a bad sector for an outage](damage/fuzzer-meets-two-refusals.md#what-is-left) | `known_issue_a_reader_of_a_tiny_store_tells_a_bad_sector_from_an_outage` |
@@ -366,6 +367,10 @@ Crashes, bit rot and lost files in the store.
 - [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
 - [A bad sector in the padding of `validators.rlp` failed `backup`](damage/validators-padding-fails-backup.md)
 - [One bad sector in a live page costs the root](damage/bad-sector-in-a-live-page.md)
+- [A failing backup disk was put down to the node's store](damage/backup-disk-blames-the-node.md)
+- [A stream that was made under `nohup` could not be restored](damage/stream-under-nohup.md)
+- [Streams that began together failed](damage/streams-lock-each-other-out.md)
+- [An interrupted stream kept a whole old store on the disk](damage/killed-stream-keeps-a-store.md)
 - [One bad run of 8 KiB cost a lone validator its state](damage/run-over-file-and-parity.md)
 - [A first sector with another file's header cost the state](damage/misplaced-first-sector.md)
 - [A block was confirmed without parity on a full disk](damage/block-without-parity.md)

@@ -15,7 +15,7 @@ use larkspur_store::{
 };
 use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
-use tracing::warn;
+use tracing::{info, warn};
 
 use crate::durable::draft_of;
 use crate::supervisor::MARKERS;
@@ -72,6 +72,37 @@ impl DataDir {
     pub fn scratch(&self, command: &str) -> Self {
         let parent = if self.state().exists() { self.state() } else { self.0.clone() };
         Self(draft_of(&parent.join(command)))
+    }
+
+    /// Makes this [scratch folder](Self::scratch) if it is missing, and locks it. `None` if another process has it.
+    pub fn try_lock_scratch(&self) -> Result<Option<Lock>, DataDirError> {
+        let made = fs::create_dir_all(&self.0).map_err(|it| DataDirError::Io(self.0.clone(), it));
+        match made.and_then(|()| self.take_lock(false)) {
+            Ok(lock) => Ok(Some(lock)),
+            Err(DataDirError::Locked(_)) => Ok(None),
+            // Its last holder has just removed it.
+            Err(DataDirError::Io(_, error))
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::AlreadyExists)
+                    && self.0.with_file_name("").is_dir()
+                    && !self.0.is_file()
+                    && !self.0.is_symlink() =>
+            {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Removes what a stream or a restore has left when it was killed. Either can keep the room of a whole store.
+    pub(crate) fn remove_left_scratch(&self) {
+        for scratch in [self.scratch("backup"), Self(draft_of(&self.0.join("restore")))] {
+            if scratch.0.is_dir()
+                && let Ok(_lock) = scratch.take_lock(false)
+                && fs::remove_dir_all(&scratch.0).is_ok()
+            {
+                info!("removed {}, which an interrupted command had left", scratch.0.display());
+            }
+        }
     }
 
     /// Where a store is until it is complete. Only the holder of the [lock](Self::lock) may use it.
@@ -169,7 +200,8 @@ impl DataDir {
             // Some network file systems cannot lock a folder. No store opens there, but a backup
             // can be kept there.
             Err(error)
-                if error.kind() != ErrorKind::PermissionDenied && File::open(&self.0).is_ok() =>
+                if !matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound)
+                    && File::open(&self.0).is_ok() =>
             {
                 Ok(Box::new(()))
             }

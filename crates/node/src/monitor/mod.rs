@@ -159,6 +159,7 @@ impl Monitor {
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut JoinRates) {
+        datadir.remove_left_scratch();
         let disk = datadir.disk();
         let free_bytes = disk.as_ref().map(|it| it.f_bavail.saturating_mul(it.f_frsize));
         // A file system that makes inodes as it needs them says that it has none.

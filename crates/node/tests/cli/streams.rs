@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 
-use crate::harness::{Place, files};
+use crate::harness::{Place, files, wait_until};
 use crate::reasons::synced_peer;
 use crate::{RUN, common};
 
@@ -175,4 +175,38 @@ fn a_terminal_a_closed_pipe_and_a_full_output_are_errors() {
     reader.shutdown(std::net::Shutdown::Read).unwrap();
     assert_fails(place.command(BACKUP).stdout(std::os::fd::OwnedFd::from(writer)), "Broken pipe");
     assert_fails(place.command(BACKUP).stdout(File::create("/dev/full").unwrap()), "No space left");
+}
+
+#[test]
+fn a_stream_that_shares_its_file_with_standard_error_is_restored() {
+    let (place, _) = with_stream();
+    let file = File::create(place.path("stream")).unwrap();
+    let mut backup = place.command(BACKUP);
+    assert!(backup.stderr(file.try_clone().unwrap()).stdout(file).status().unwrap().success());
+    place.output(RESTORE);
+}
+
+#[test]
+fn streams_that_begin_together_all_succeed() {
+    let (place, _) = with_stream();
+    let begin = || place.command(BACKUP).stdout(Stdio::null()).spawn().unwrap();
+    for mut stream in [(); 10].map(|()| begin()) {
+        assert!(stream.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn a_node_removes_the_drafts_of_a_killed_stream_and_restore_and_not_one_that_is_in_use() {
+    let (place, _) = with_stream();
+    let [stream, restore] = ["data/state/backup.larkspur-draft", "data/restore.larkspur-draft"]
+        .map(|it| place.path(it));
+    let lock = larkspur::DataDir::from(&stream).try_lock_scratch().unwrap().unwrap();
+    for draft in [&stream, &restore] {
+        fs::create_dir_all(draft.join("state")).unwrap();
+    }
+    let _node = place.start(RUN);
+    wait_until("the restore's draft has gone", || !restore.exists());
+    assert!(stream.exists());
+    drop(lock);
+    wait_until("the stream's draft has gone", || !stream.exists());
 }

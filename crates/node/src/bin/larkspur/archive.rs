@@ -110,10 +110,11 @@ pub(crate) fn unpack(input: impl Read, dir: &Path) -> Result<()> {
         sums += &source.line(&name);
     }
     // An archive ends in zeros. Whoever writes the stream would fail on a closed pipe if those were left unread.
+    // The command's closing note follows them if its standard error went to the same file, as under `nohup`.
     let mut rest = Vec::new();
     archive.into_inner().take(BUFFER_BYTES as u64).read_to_end(&mut rest)?;
     ensure!(
-        rest.iter().all(|byte| *byte == 0),
+        !rest.windows(LABEL.0.len()).any(|it| it == LABEL.0.as_bytes()),
         "the stream goes on after its first backup; was a second appended to the file with `>>`?"
     );
     Ok(())

@@ -8,16 +8,21 @@ use std::io::{self, ErrorKind, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use larkspur::{DataDir, DataDirError, Forks, LastRun, supervisor, sync_name};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Detached, LOCK_FILE, Lock, Options, OsFileSystem, Store};
 
 use crate::archive::Files;
 use crate::extras;
-use crate::store::{Source, ensure_has_newest_state};
+use crate::store::{Source, ensure_has_newest_state, is_damage};
 use crate::verify::{audit, check_device};
+
+/// A turn takes from milliseconds to a few seconds.
+const LOCK_POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -54,7 +59,7 @@ fn stream(source: &Source) -> Result<()> {
     let (files, head) = source.with(|store| {
         ensure_has_newest_state(store)?;
         let scratch = from.scratch("backup");
-        let lock = scratch.lock()?;
+        let lock = wait_for_lock(&scratch)?;
         let scratch = Scratch::make(scratch)?;
         let head = copy(store, &from, &scratch.0, |_, _| Ok(())).with_context(|| {
             format!("cannot prepare the stream in {}", scratch.0.path().display())
@@ -78,6 +83,16 @@ fn stream(source: &Source) -> Result<()> {
     write().context("cannot write the whole stream, and what was written cannot be restored")?;
     note!("{}", describe("the stream", head).trim_end());
     Ok(())
+}
+
+/// Streams that begin together take turns, each for as long as it takes to open its files.
+fn wait_for_lock(scratch: &DataDir) -> Result<Lock> {
+    loop {
+        if let Some(lock) = scratch.try_lock_scratch()? {
+            return Ok(lock);
+        }
+        thread::sleep(LOCK_POLL);
+    }
 }
 
 /// A data folder that is removed when this is dropped.
@@ -162,7 +177,9 @@ pub(crate) fn copy(
     clean_up();
     let write = || -> Result<()> {
         store.reader().clone_to(&draft)?;
-        check(&draft, store).context("the copy does not verify, and has been removed")?;
+        check(&draft, store)
+            .map_err(|error| blame(error, store, from))
+            .context("the copy does not verify, and has been removed")?;
         copy_validators(from, to)?;
         LastRun::of(from)?.save(to)?;
         Forks::pass_on(from, to)?;
@@ -185,6 +202,16 @@ fn copy_peers(from: &DataDir, to: &DataDir) -> io::Result<()> {
     fs::copy(from.peers(), to.peers())?;
     File::open(to.peers())?.sync_all()?;
     sync_name(&to.peers())
+}
+
+/// Damage that the copy has is reported to the node, so it must be that of the `original` too.
+fn blame(error: anyhow::Error, original: &Store, from: &DataDir) -> anyhow::Error {
+    if is_damage(&error)
+        && check_root(original, original).and_then(|()| check_device(&from.state())).is_ok()
+    {
+        return anyhow!("its disk does not give back what was written. The original is sound");
+    }
+    error
 }
 
 /// A link or a copy has all the damage that the store has, and the node may not have found it yet.
@@ -214,5 +241,24 @@ fn copy_validators(from: &DataDir, to: &DataDir) -> io::Result<()> {
             Ok(())
         }
         copied => copied,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_store::Error;
+
+    use super::*;
+
+    #[test]
+    fn damage_to_a_copy_is_put_down_to_the_original_only_if_that_is_damaged_too() {
+        let dir = tempfile::tempdir().unwrap();
+        let from = DataDir::from(dir.path());
+        Store::open(from.state(), Options::default()).unwrap().close().unwrap();
+        let original = Store::open_to_read(from.state()).unwrap();
+        let is_blamed = || is_damage(&blame(Error::Damaged("rot".into()).into(), &original, &from));
+        assert!(!is_blamed());
+        fs::write(from.state().join("00000001.log"), b"").unwrap();
+        assert!(is_blamed());
     }
 }

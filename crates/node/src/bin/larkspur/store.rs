@@ -57,12 +57,15 @@ fn damage_reports(datadir: &DataDir) -> DamageReports {
     DamageReports { fs: Arc::new(OsFileSystem), path: datadir.state() }
 }
 
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    error
+        .chain()
+        .any(|it| it.is::<DamagedOnDisk>() || matches!(it.downcast_ref(), Some(Error::Damaged(_))))
+}
+
 /// Tells the node of `datadir` if `error` is damage, and adds that to the error.
 pub(crate) fn report_damage(datadir: &DataDir, error: anyhow::Error) -> anyhow::Error {
-    let is_damage = error
-        .chain()
-        .any(|it| it.is::<DamagedOnDisk>() || matches!(it.downcast_ref(), Some(Error::Damaged(_))));
-    if !is_damage {
+    if !is_damage(&error) {
         return error;
     }
     match damage_reports(datadir).leave() {
