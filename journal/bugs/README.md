@@ -145,6 +145,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A healed peer, and a new peer with `--plain-snap`, did not count as witnesses](blocks/sound-peers-did-not-count.md)
 - [`go-on` ended too early before planned work, and outlasted a clock that was set back](blocks/go-on-ended-wrongly.md)
 - [A halted node said that it confirms blocks](blocks/halted-node-said-it-votes.md)
+- [One block that was dated in the future stopped all votes](blocks/misdated-block-stops-the-votes.md)
 
 ## Trust
 

@@ -29,24 +29,55 @@ pub enum Voting {
     Alone,
 }
 
+/// Where this node's chain ends, for the threads that answer peers.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Tips {
+    usual: Tip,
+    /// The highest header, if it is dated in the future. The node applies that block only once it has a child, and
+    /// validators may also replace it. So the header is the tip only for a peer that asks about its child.
+    early: Option<BlockRef>,
+}
+
+impl Tips {
+    /// The answer to a peer that would vote for block `number`.
+    pub(super) fn for_block(self, number: u64) -> Tip {
+        let early = self.early.filter(|early| number.checked_sub(1) == Some(early.number));
+        early.map_or(self.usual, Tip::At)
+    }
+}
+
 /// What this node answers.
 impl Chain {
     /// Publishes where this node's chain ends. A `pending` block is one that it is about to confirm, so no peer may be
     /// told that the number is free.
     pub(crate) fn publish_tip(&self, pending: Option<&TrustedHeader>) {
-        self.reader.publish_tip(self.tip(pending));
+        let may_answer =
+            self.has_been_opened() && !self.known.standing.follows_source && !self.is_halted();
+        let mut tips = Tips::default();
+        if may_answer {
+            tips = Tips { usual: self.tip(pending), early: self.early_tip() };
+        }
+        self.reader.publish_tips(tips);
+    }
+
+    fn early_tip(&self) -> Option<BlockRef> {
+        self.base()?;
+        let newest = self.headers().newest().filter(|it| self.is_from_future(it))?;
+        let is_highest = newest.number >= self.highest_unverified()
+            && self.highest_known().is_none_or(|end| newest.number > end.number);
+        is_highest.then(|| newest.block_ref())
+    }
+
+    fn highest_unverified(&self) -> u64 {
+        self.claimed_by_witnesses().max(self.witnesses.reached_by_another_clock())
     }
 
     fn tip(&self, pending: Option<&TrustedHeader>) -> Tip {
-        if !self.has_been_opened() || self.known.standing.follows_source || self.is_halted() {
-            return Tip::Unknown;
-        }
         let network = self.known.validators.network();
         let file = network.epoch();
         let end = self.highest_known();
         let is_at_restart = end.is_none_or(|end| Some(end.hash) == file.restarted_from);
-        let unverified = self.claimed_by_witnesses().max(self.witnesses.reached_by_another_clock());
-        if unverified > end.map_or(0, |end| end.number) {
+        if self.highest_unverified() > end.map_or(0, |end| end.number) {
             return Tip::Unknown;
         }
         let pending = pending.filter(|header| end.is_some_and(|end| end.hash == header.parent));

@@ -13,6 +13,7 @@ use super::blocks::Blocks;
 use super::chunks::SavedChunks;
 use super::gate::{Barred, LastStep, Purpose};
 use super::links::Lines;
+use super::questions::Tips;
 use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers, ServedChunks};
 
@@ -59,7 +60,7 @@ pub struct ChainReader {
     saved_chunks: SavedChunks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
-    tip: Arc<RwLock<Tip>>,
+    tips: Arc<RwLock<Tips>>,
 }
 
 impl ChainReader {
@@ -71,7 +72,7 @@ impl ChainReader {
             saved_chunks: SavedChunks::default(),
             freshness,
             snapshot,
-            tip: Arc::default(),
+            tips: Arc::default(),
         }
     }
 
@@ -102,8 +103,8 @@ impl ChainReader {
         *self.snapshot.write() = snapshot;
     }
 
-    pub(super) fn publish_tip(&self, tip: Tip) {
-        *self.tip.write() = tip;
+    pub(super) fn publish_tips(&self, tips: Tips) {
+        *self.tips.write() = tips;
     }
 
     pub(super) fn publish_time(&self, unix_ms: u64) {
@@ -155,7 +156,7 @@ impl ChainReader {
                 Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
             }
             Request::GetTip { number, .. } => {
-                let tip = *self.tip.read();
+                let tip = self.tips.read().for_block(number);
                 let has_reached = matches!(tip, Tip::At(tip) if tip.number >= number);
                 let header = if has_reached { self.header_to_show(number) } else { None };
                 Some(Response::Tip(tip, header.map(Box::new)))

@@ -5,7 +5,11 @@ use larkspur_wire::Encoding;
 use super::*;
 
 fn tip(joiner: &Joiner) -> Tip {
-    match joiner.engine.chain().answer(&Request::GetTip { number: 2, bytes: 0 }) {
+    tip_for_block(joiner, 2)
+}
+
+fn tip_for_block(joiner: &Joiner, number: u64) -> Tip {
+    match joiner.engine.chain().answer(&Request::GetTip { number, bytes: 0 }) {
         Some(Response::Tip(tip, _)) => tip,
         other => panic!("{other:?}"),
     }
@@ -80,5 +84,29 @@ fn a_node_with_a_restart_file_names_that_file_whether_it_is_before_at_or_past_th
         let (mut joiner, chain) = back_at_block_1(1);
         let network = restart_from(&mut joiner, &chain, chosen);
         assert_eq!(tip(&joiner), Tip::Restarted(network.epoch().handover), "{chosen}");
+    }
+}
+
+#[test]
+fn a_node_names_a_header_from_the_future_to_a_peer_that_asks_about_its_child_if_it_knows_of_no_higher_one()
+ {
+    for is_named in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(is_named.into());
+        joiner.unix_ms = 0;
+        joiner.connect_quietly(5);
+        let mut parent = chain.headers[1].hash();
+        for number in [2, 3] {
+            let header = Header { timestamp_ms: 3_600_000, parent, ..*chain.headers[number] };
+            let early = chain.sign(header);
+            parent = early.hash();
+            let roots = Some(0..=early.number);
+            joiner.gossip(5, &Gossip::Headers(vec![early.signed().clone()]));
+            joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+            joiner.turn(&chain, |_| false);
+            assert_eq!(tip_for_block(&joiner, early.number + 1), Tip::At(early.block_ref()));
+            // Only a witness that has followed the header keeps the validators from replacing it.
+            let usual = if is_named { Tip::Unknown } else { Tip::At(chain.headers[1].block_ref()) };
+            assert_eq!(tip_for_block(&joiner, early.number), usual);
+        }
     }
 }
