@@ -233,6 +233,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [Joiners that had met stalled on codes of over 64 KiB](sync/crowd-stalls-on-large-codes.md)
 - [A join opened 13 times the debts that it allows](sync/debts-pass-their-limit.md)
 - [A healing node was killed for memory, and then at every start](sync/heal-is-killed-for-memory.md)
+- [A joiner that went back to its fellows' pivot did not save the blocks after it](sync/shared-blocks-are-not-saved.md)
 - [The headers of waiting blocks were not counted](sync/waiting-headers-pass-memory.md)
 - [A download was declared at a header before a block that it had applied](sync/declared-below-an-empty-block.md)
 - [A storage root that was wrong in memory outlasted the doubt](sync/doubt-keeps-a-wrong-storage-root.md)
@@ -400,6 +401,7 @@ Crashes, bit rot and lost files in the store.
 
 ## Room
 
+- [A cold server passes the least `--memory` while it serves a crowd](room/cold-server-passes-its-memory.md)
 The limits on disk and memory, and a full disk.
 
 - [A power cut can leave the probe for room in the folder](room/probe-outlasts-a-power-cut.md)

@@ -129,7 +129,7 @@ fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
     let large = Response::ByteCodes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
     assert_eq!(large.encode(1, Encoding::Snap).class(), Err(Malformed));
     assert_eq!(message(Snap, Snap.ids(2), &[]).class(), Err(Malformed));
-    assert_eq!(message(Lark, Lark.ids(3), &[]).class(), Err(Malformed));
+    assert_eq!(message(Lark, Lark.ids(4), &[]).class(), Err(Malformed));
 }
 
 #[test]

@@ -119,6 +119,8 @@ times = 2
 fn a_restarted_joiner_fetches_no_block_again_for_fellows_at_an_older_pivot() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("scenario.toml"), RESTART_IN_A_CROWD).unwrap();
-    let output = lab(folder.path(), "simulate", "scenario.toml", "").output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    for flags in ["", "--seed 1"] {
+        let output = lab(folder.path(), "simulate", "scenario.toml", flags).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
 }

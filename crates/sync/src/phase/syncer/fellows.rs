@@ -139,13 +139,18 @@ impl Syncer {
         })
     }
 
+    /// The pivot after which blocks are kept for fellows. They must not expire while a restarted joiner waits to see
+    /// whether a server comes.
+    pub(super) fn pivot_of_shared_blocks(&self) -> Option<Pivot> {
+        let shared = self.snap.pivot().map(|it| self.snap.is_sharing().then_some(it));
+        shared.unwrap_or(self.saved_proofs.found_pivot()).filter(|_| self.roller.is_on())
+    }
+
     /// The blocks after the pivot, which fellows without a server get from us. The newest is not urgent, and is
     /// left for a while to whichever of the nearest fellows has drawn a better lot.
     pub(super) fn blocks_to_share(&self, context: Context<'_>) -> Option<Range<u64>> {
         let Context { chain, peers, now, .. } = context;
-        // They must not expire while a restarted joiner waits to see whether a server comes.
-        let pivot = self.snap.pivot().or(self.saved_proofs.found_pivot());
-        let pivot = pivot.filter(|_| self.snap.is_sharing() && self.roller.is_on())?;
+        let pivot = self.pivot_of_shared_blocks().filter(|_| self.snap.is_sharing())?;
         let head = chain.headers().newest()?.number;
         let is_due = chain.blocks().contains(head) || self.is_turn_for_block(head, context);
         // Peers announce only the newest headers. That of the fellows' pivot comes with its block.

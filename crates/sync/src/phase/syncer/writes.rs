@@ -63,7 +63,10 @@ impl Syncer {
     pub(super) fn next_to_roll(&self) -> u64 {
         let after_pivot =
             self.snap.pivot().map_or(u64::MAX, |pivot| pivot.number.saturating_add(1));
-        self.held.position.progress().next_block.map_or(after_pivot, |next| next.number)
+        let next_block = self.held.position.progress().next_block;
+        let next = next_block.map_or(after_pivot, |next| next.number);
+        // A download that has gone back to its fellows' pivot also fetches the blocks after that one, for their sake.
+        self.pivot_of_shared_blocks().map_or(next, |it| next.min(it.number.saturating_add(1)))
     }
 
     pub(crate) fn on_checkpointed(&mut self) {
