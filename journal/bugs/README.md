@@ -146,6 +146,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [`go-on` ended too early before planned work, and outlasted a clock that was set back](blocks/go-on-ended-wrongly.md)
 - [A halted node said that it confirms blocks](blocks/halted-node-said-it-votes.md)
 - [One block that was dated in the future stopped all votes](blocks/misdated-block-stops-the-votes.md)
+- [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
 
 ## Trust
 

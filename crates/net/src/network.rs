@@ -261,6 +261,11 @@ impl NetworkHandle {
         self.hub.has_spare_cpu.load(Ordering::Relaxed)
     }
 
+    /// Dials the bootnodes that are not connected, whether or not there is room. It may be called often.
+    pub fn invite_bootnodes(&self) {
+        self.hub.update(|manager, now| manager.invite_bootnodes(now));
+    }
+
     /// Says that the node has a complete root, but an old one. While it needs peers, it then swaps them as
     /// often as one that has fallen behind.
     pub fn on_stale(&self) {

@@ -183,6 +183,19 @@ impl PeerManager {
         }
     }
 
+    /// [Invites](Self::invite) each bootnode that is not connected, unless it has lied or has only just failed.
+    pub fn invite_bootnodes(&mut self, now: Duration) {
+        let is_due = |node: &&node::Node| {
+            node.is_bootnode() && node.is_idle() && !node.is_liar() && now >= node.due(true)
+        };
+        let bootnodes = self.table.nodes().map(|(_, node)| node).filter(is_due);
+        for contact in Vec::from_iter(bootnodes.filter_map(node::Node::contact)) {
+            if contact.id() != self.local {
+                self.invite(now, contact);
+            }
+        }
+    }
+
     /// Takes in a record that discovery has found.
     pub fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
         let id = discovered.contact.id();

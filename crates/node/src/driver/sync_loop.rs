@@ -62,6 +62,9 @@ pub(super) fn run(
         if trust.is_save_due(&shared.chain) {
             saver.unpark();
         }
+        if sync_loop.engine.needs_witness() {
+            net.invite_bootnodes();
+        }
         head_watch.look(shared, sync_loop.engine.head());
         for action in actions {
             sync_loop.act(action);

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{BlockRef, Distrust, Header, SignedHeader, TrustedHeader, ValidatorHistory};
@@ -61,6 +62,8 @@ pub struct ChainReader {
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
     tips: Arc<RwLock<Tips>>,
+    /// Whether a header has been wanted for signing since the engine last looked.
+    is_vote_wanted: Arc<AtomicBool>,
 }
 
 impl ChainReader {
@@ -73,6 +76,7 @@ impl ChainReader {
             freshness,
             snapshot,
             tips: Arc::default(),
+            is_vote_wanted: Arc::default(),
         }
     }
 
@@ -103,6 +107,10 @@ impl ChainReader {
         *self.snapshot.write() = snapshot;
     }
 
+    pub(crate) fn take_is_vote_wanted(&self) -> bool {
+        self.is_vote_wanted.swap(false, Relaxed)
+    }
+
     pub(super) fn publish_tips(&self, tips: Tips) {
         *self.tips.write() = tips;
     }
@@ -125,6 +133,9 @@ impl ChainReader {
         store: &Reader,
         unix_ms: u64,
     ) -> Result<(TrustedHeader, View), Barred> {
+        if purpose == Purpose::Sign {
+            self.is_vote_wanted.store(true, Relaxed);
+        }
         let latest = store.latest();
         let known = self.snapshot.read();
         // An earlier root is held only in memory. The disk has the newest, so no other will do.

@@ -4,7 +4,7 @@ use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_wire::{PeerId, Raw, Response, Tip};
 
 use super::Engine;
-use crate::chain::Offer;
+use crate::chain::{Offer, Voting};
 use crate::event::Action;
 use crate::phase::Syncer;
 
@@ -48,6 +48,14 @@ impl Engine {
         self.chain.publish_tip(pending.as_ref());
         let requests = self.chain.ask(question);
         self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+    }
+
+    /// Whether a validator has wanted a vote since the last call, and no witness vouches. Bootnodes are witnesses, and
+    /// are not kept connected, so the caller should then dial those.
+    pub fn needs_witness(&mut self) -> bool {
+        let is_submitted = self.submissions().pending().is_some();
+        let is_wanted = self.chain.reader().take_is_vote_wanted() || is_submitted;
+        is_wanted && self.chain.voting() == Voting::NoWitness
     }
 
     pub(super) fn on_answer(&mut self, from: PeerId, id: u64, raw: &Raw) {

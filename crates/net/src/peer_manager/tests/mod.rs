@@ -354,6 +354,25 @@ fn a_bootnode_is_still_dialled_after_an_outage_of_an_hour_or_a_flood_of_records(
 }
 
 #[test]
+fn a_full_node_dials_its_bootnode_on_demand_and_waits_a_moment_after_a_failure() {
+    let mut world = World::new(4, false);
+    world.discover(1..20, true);
+    world.run(10, |_| Some(Useful));
+    world.manager.add_bootnode(contact(0).id());
+    world.discover([0], true);
+    let is_dialled = |world: &mut World| {
+        world.manager.invite_bootnodes(world.now);
+        world.manager.poll(world.now).contains(&Action::Dial(contact(0)))
+    };
+    assert!(is_dialled(&mut world));
+    assert!(!is_dialled(&mut world), "a dial is under way");
+    world.manager.dial_ended(world.now, contact(0).id());
+    assert!(!is_dialled(&mut world), "it has just failed");
+    world.now += Duration::from_secs(4);
+    assert!(is_dialled(&mut world));
+}
+
+#[test]
 fn a_bootnode_that_has_moved_is_dialled_where_its_name_leads_as_well_as_at_its_record() {
     let mut world = World::new(10, true);
     world.manager.on_located(world.now, contact(1));

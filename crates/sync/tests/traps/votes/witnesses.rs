@@ -373,3 +373,32 @@ fn known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witn
     assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()), "it has become worse");
     assert_eq!(first, Ok(()), "the first submission was refused");
 }
+
+#[test]
+fn a_node_looks_for_a_witness_only_while_a_validator_wants_a_vote_and_none_vouches() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    joiner.turn(&chain, |_| false);
+    assert!(!joiner.engine.needs_witness());
+    let ask_to_sign = |joiner: &Joiner| {
+        let reader = joiner.store().reader();
+        joiner
+            .engine
+            .chain()
+            .head_for(larkspur_sync::Purpose::Sign, &reader, joiner.unix_ms)
+            .is_ok()
+    };
+    assert!(!ask_to_sign(&joiner));
+    assert!(joiner.engine.needs_witness());
+    assert!(!joiner.engine.needs_witness());
+
+    let block = chain.blocks[2].clone();
+    let (submission, _answer) = Submission::new(chain.headers[2].clone(), block).unwrap();
+    joiner.handle(Event::Submitted(submission));
+    joiner.turn(&chain, |_| false);
+    assert!(joiner.engine.needs_witness());
+    joiner.run_for(&chain, A_WHILE, |_| false);
+
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    assert!(ask_to_sign(&joiner));
+    assert!(!joiner.engine.needs_witness());
+}
