@@ -147,6 +147,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A halted node said that it confirms blocks](blocks/halted-node-said-it-votes.md)
 - [One block that was dated in the future stopped all votes](blocks/misdated-block-stops-the-votes.md)
 - [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
+- [A new network file stopped the votes of a node that names no peer](blocks/reload-stops-a-lone-node.md)
 
 ## Trust
 

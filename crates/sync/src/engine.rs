@@ -224,6 +224,7 @@ impl Engine {
             head: self.head().cloned(),
             unlinked_anchor: self.chain.unlinked_anchor(),
             unknown_validators: self.chain.claims(),
+            is_alone: !self.chain.witnesses().are_needed(),
             voting: syncer.map(|_| self.chain.voting()).unwrap_or_default(),
             is_state_arriving: senders().any(|(id, _)| self.requests.awaits_state_from(id)),
             is_block_arriving: self.recorder.are_chunks_coming(now)

@@ -167,6 +167,27 @@ impl Node {
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
+        Self::launch(network, datadir, settings, true)
+    }
+
+    /// Starts a node in place of this one, which has stopped. The caller must have held the folder's lock meanwhile, so
+    /// that the folder is no older than this node has left it.
+    pub fn start_successor(
+        &self,
+        network: Network,
+        datadir: DataDir,
+        settings: Settings,
+    ) -> Result<Self, StartError> {
+        let was_alone = self.shared.report.lock().is_alone;
+        Self::launch(network, datadir, settings, !was_alone)
+    }
+
+    fn launch(
+        network: Network,
+        datadir: DataDir,
+        settings: Settings,
+        may_be_old_copy: bool,
+    ) -> Result<Self, StartError> {
         Self::check(&network, &settings)?;
         settings.warn_of_limits();
         let has_root_source = !settings.root_source.is_empty();
@@ -181,10 +202,11 @@ impl Node {
         let log = log.map_err(StartError::RequestLog)?;
         let named = config::named_peers(&network, &settings, key);
         let known_peers = known_peers::load(&datadir.peers());
+        let asks_remembered = named.is_empty() && may_be_old_copy;
         let witnesses =
-            if named.is_empty() { known_peers::ids(&known_peers) } else { named.clone() };
+            if asks_remembered { known_peers::ids(&known_peers) } else { named.clone() };
         let config = larkspur_sync::Config {
-            remembered_peers: if named.is_empty() { witnesses.len() } else { 0 },
+            remembered_peers: if asks_remembered { witnesses.len() } else { 0 },
             named_peers: named.len(),
             ..config::engine(&network, &settings)
         };

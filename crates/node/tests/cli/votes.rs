@@ -562,3 +562,19 @@ fn a_node_that_names_no_peer_does_not_vote_from_its_backup_until_a_peer_that_it_
     follower.stop();
     set_balance(&place, "copy", KEPT, 30);
 }
+
+#[test]
+fn a_node_that_names_no_peer_and_whose_visitor_has_left_goes_on_alone_under_a_new_network_file() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    let visitor = place.start(&format!("{RUN} --datadir own {PLAIN_PEER}{}", node.enode()));
+    wait_until("the node remembers its visitor", || place.path("data/peers.txt").exists());
+    visitor.stop();
+
+    let starts = node.log().matches("node record").count();
+    write_edited(&place, "network.toml", |network| network.root_interval *= 2);
+    node.signal(Signal::HUP);
+    wait_until("the new node runs", || node.log().matches("node record").count() > starts);
+    node.wait_until("it needs no peer", |status| status["voting"] == "alone");
+    set_balance(&place, "data", KEPT, 20);
+}

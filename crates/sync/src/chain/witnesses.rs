@@ -142,7 +142,7 @@ impl Witnesses {
     }
 
     /// Whether the node may vote only on an answer, or at its operator's word.
-    pub(super) fn are_needed(&self) -> bool {
+    pub(crate) fn are_needed(&self) -> bool {
         self.count > 0
     }
 

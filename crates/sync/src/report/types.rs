@@ -14,6 +14,8 @@ pub struct Report {
     pub progress: Progress,
     /// Whether it would confirm the next block.
     pub voting: crate::Voting,
+    /// Whether it needs no peer's answer to vote: it names none, and has heard from one that it remembers, if any.
+    pub is_alone: bool,
     /// The newest trusted header.
     pub head: Option<TrustedHeader>,
     /// What was wrong with the last header for which a peer was called a liar.

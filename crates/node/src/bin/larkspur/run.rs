@@ -194,14 +194,14 @@ impl Running {
 }
 
 impl Launcher {
-    fn start_node(&self, network: &Network) -> Result<Node, StartError> {
-        Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
+    fn start_after(&self, old: &Running, network: &Network) -> Result<Node, StartError> {
+        old.node.start_successor(network.clone(), self.datadir.clone(), self.settings.clone())
     }
 
     fn start_first_node(&self, network: &Network) -> Result<Node, StartError> {
         let deadline = Instant::now() + UNLOCK_TIMEOUT;
         loop {
-            match self.start_node(network) {
+            match Node::start(network.clone(), self.datadir.clone(), self.settings.clone()) {
                 Err(StartError::Store(_, Error::Locked)) if Instant::now() < deadline => {
                     thread::sleep(RETRY_INTERVAL);
                 }
@@ -216,7 +216,7 @@ impl Launcher {
         let unlocked_by = Instant::now() + UNLOCK_TIMEOUT;
         let mut logged = String::new();
         while !signals.is_stopping() {
-            let error = match self.start_node(&new) {
+            let error = match self.start_after(old, &new) {
                 Ok(node) => return Some((node, new)),
                 Err(error) => error,
             };
@@ -225,7 +225,7 @@ impl Launcher {
                 && Instant::now() < unlocked_by;
             let is_files_fault = error.is_of_network_file();
             let why = format!("{:#}", anyhow!(error));
-            if is_files_fault && let Ok(node) = self.start_node(&old.network) {
+            if is_files_fault && let Ok(node) = self.start_after(old, &old.network) {
                 warn!("{why}; the node keeps the network file that it had");
                 return Some((node, old.network.clone()));
             }
