@@ -246,8 +246,7 @@ impl SnapSync {
 
     /// Closes all work, which a complete store does not need, so that no late reply is written.
     pub(crate) fn cancel(&mut self) {
-        assert_eq!(self.debts.listed(), 0, "a complete store has no debts");
-        self.debts.set_len(0);
+        assert_eq!(self.debts.len(), 0, "a complete store has no debts");
         self.pivot = None;
         self.accounts = Ranges::default();
         self.heal.stop(&mut self.debts);
