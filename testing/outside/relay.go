@@ -74,7 +74,7 @@ type relay struct {
 // oneWay adds an honest peer that does not learn from the joiner.
 func (l *link) oneWay(server *node) *relay {
 	r := &relay{isOneWay: true}
-	l.joiner.oneWayRelays.Store(r, nil)
+	l.joiner.oneWayRelays.Store(r, server)
 	return l.add(server, r)
 }
 

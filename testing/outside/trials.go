@@ -149,10 +149,13 @@ func (n *node) takesWord(number uint64) bool {
 
 // hearsDeafPeer tells whether the node waits for its witnesses' answers while it is connected to a peer that never gets its blocks.
 func (n *node) hearsDeafPeer() bool {
-	for r := range n.oneWayRelays.Range {
+	for r, server := range n.oneWayRelays.Range {
 		if r := r.(*relay); !r.isDown.Load() && r.connections.Load() > 0 {
 			s, ok := n.status()
-			return ok && (s.Voting == "with_witness" || s.Voting == "no_witness")
+			// A peer that is at the node's own block must vouch for it.
+			theirs, _ := server.(*node).status()
+			isElsewhere := number(theirs) != number(s)
+			return ok && (s.Voting == "with_witness" || s.Voting == "no_witness" && isElsewhere)
 		}
 	}
 	return false

@@ -75,3 +75,10 @@ fn a_released_witness_that_is_joining_allows_block_1_and_no_other() {
     let next = chain.sign(Header { parent: first.hash(), ..*signed_again(&joiner, &chain, 2) });
     assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &next), Err(Rejection::NotHeard(1)));
 }
+
+#[test]
+fn a_later_header_of_a_released_witness_that_says_that_it_holds_nothing_bars_the_vote() {
+    let (mut joiner, chain) = beside_a_released_witness(&EMPTY);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
+}

@@ -402,3 +402,17 @@ fn a_node_looks_for_a_witness_only_while_a_validator_wants_a_vote_and_none_vouch
     assert!(ask_to_sign(&joiner));
     assert!(!joiner.engine.needs_witness());
 }
+
+#[test]
+fn a_block_that_waits_at_a_nodes_start_is_refused_when_a_peer_that_it_remembers_turns_out_to_be_ahead()
+ {
+    let (mut joiner, chain) = back_at_block_1(0);
+    joiner.config.remembered_peers = 1;
+    come_back(&mut joiner, &chain);
+    let new = signed_again(&joiner, &chain, 2);
+    let (submission, answer) = Submission::new(new, chain.blocks[2].clone()).unwrap();
+    joiner.handle(Event::Submitted(submission));
+    joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+    meet(&mut joiner, &chain, chain.head());
+    assert_eq!(answer.try_recv().unwrap(), Err(Rejection::Behind(4)));
+}
