@@ -51,6 +51,6 @@ The store itself keeps every open debt in memory. A folder with 250,000 peaked a
 
 ## Test
 
-`heal_memory.rs` in `crates/node/tests/cli` has both real cases, in a container of 512 MiB. In `crates/sync/tests/traps`, `a_heal_whose_debts_are_not_paid_stops_at_the_limit_and_goes_on_once_they_are`,
-`a_heal_at_the_limit_on_debts_confirms_them_at_a_new_pivot`, `a_store_with_more_debts_than_the_limit_pays_them_a_batch_at_a_time`, and
-`fellows_bring_no_more_accounts_than_the_limit_on_debts_allows_while_the_servers_send_no_storage`.
+`heal_memory.rs` in `crates/node/tests/cli` has both real cases, in a container of 512 MiB. With the limits taken out they peak at 332 and 445 MiB.
+In `crates/sync/tests/traps`, these then fail too: `a_heal_that_brings_many_contracts_waits_for_their_debts_to_be_paid`, `a_store_with_more_debts_than_the_limit_pays_them_a_batch_at_a_time`, and
+`fellows_bring_no_more_accounts_than_the_limit_on_debts_allows_while_the_servers_send_no_storage`. `a_heal_at_the_limit_on_debts_confirms_them_at_a_new_pivot` guards against a heal that waits for ever.

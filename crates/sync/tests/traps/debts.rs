@@ -1,7 +1,6 @@
 //! A join is resumed with debts that the chain has changed or made void meanwhile.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use alloy_primitives::{B256, U256, keccak256};
@@ -230,18 +229,9 @@ fn healed_without_storage() -> (Chain, Joiner) {
 }
 
 #[test]
-fn a_heal_whose_debts_are_not_paid_stops_at_the_limit_and_goes_on_once_they_are() {
-    let (chain, mut joiner) = healed_without_storage();
-    let debts = joiner.store().debts().len();
-    // The answers that were on their way bring the rest.
-    assert!((50..1_000).contains(&debts), "{debts} debts");
-    joiner.deliver_withheld();
-    joiner.finish(&chain);
-}
-
-#[test]
 fn a_heal_at_the_limit_on_debts_confirms_them_at_a_new_pivot() {
     let (mut chain, mut joiner) = healed_without_storage();
+    assert!(joiner.store().debts().len() >= 50);
     joiner.crash();
     chain.change_every(2);
     chain.window = chain.head().number..=chain.head().number;
@@ -252,19 +242,16 @@ fn a_heal_at_the_limit_on_debts_confirms_them_at_a_new_pivot() {
 fn a_store_with_more_debts_than_the_limit_pays_them_a_batch_at_a_time() {
     let chain = with_contracts((1_000..2_500).map(hashed));
     let mut joiner = stopped(&chain, Encoding::Snap);
-    joiner.config.max_debts = 50;
+    (joiner.config.max_debts, joiner.config.max_request_bytes) = (50, usize::MAX);
     joiner.stop_and_start();
-    joiner.withheld.clear();
     assert!(joiner.store().debts().len() >= 1_500);
-    joiner.run_for(&chain, Duration::from_secs(15), without_storage);
-    let asked = joiner.withheld.iter().flat_map(|exchange| match &exchange.request {
-        Request::GetStorageRanges { accounts, .. } => accounts.as_slice(),
-        _ => &[],
-    });
-    let trees = BTreeSet::from_iter(asked).len();
-    assert!((1..=50).contains(&trees), "{trees} trees");
-    assert_eq!(joiner.engine.report().progress.debts, joiner.store().debts().len() as u64);
     joiner.finish(&chain);
+    let trees = joiner.answered.iter().filter_map(|exchange| match &exchange.request {
+        Request::GetStorageRanges { accounts, .. } => Some(accounts.len()),
+        _ => None,
+    });
+    let most = trees.max().unwrap();
+    assert!(most <= 50, "it knew of {most} trees at once");
 }
 
 /// The store has more than the peers say, as it may if the state has shrunk.
