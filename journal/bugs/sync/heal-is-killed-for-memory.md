@@ -39,6 +39,7 @@ Single runs at `--memory 256MiB`, on a machine at a load of 50 to 200.
 | and leaves count in place of spans | | 126 to 141 |
 
 - **A span was taken for one leaf.** Neighbouring leaves share a span, so a dense heal passed the limit threefold.
+- **One code let all debts in at once.** The store reports every account that waited for a code, and the engine took those reports in. A stricter test showed that.
 - **Due nodes first, always,** made twelve nodes that heal together take over six heals from their server. They fetched storage that a fellow was about to offer. The order is as before until the limit is reached.
 
 ## Cost

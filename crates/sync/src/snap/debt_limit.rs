@@ -37,6 +37,11 @@ impl DebtLimit {
         debts + self.unwritten_debts() + (expected as usize) < self.max_debts
     }
 
+    /// Whether a debt that no reply has opened may join so many `listed` ones. Otherwise it is read from the store later.
+    pub(super) fn may_list(&self, listed: usize) -> bool {
+        listed < self.max_debts
+    }
+
     /// How many debts are taken from the store at a time.
     pub(super) fn batch(&self) -> usize {
         self.max_debts.div_ceil(2)

@@ -238,6 +238,11 @@ impl SnapSync {
         }
         for change in written.debts {
             let account = change.account;
+            // One code can change the debts of a million accounts that have not been read yet.
+            let is_full = !self.debt_limit.may_list(self.debts.listed());
+            if is_full && !change.proven && !self.debts.is_listed(&account) {
+                continue;
+            }
             self.debts.update(change, pivot, write);
             self.has_unconfirmed |= self.debts.is_unconfirmed(&account, self.pivot);
         }
