@@ -148,6 +148,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [One block that was dated in the future stopped all votes](blocks/misdated-block-stops-the-votes.md)
 - [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
 - [A new network file stopped the votes of a node that names no peer](blocks/reload-stops-a-lone-node.md)
+- [A wiped witness joined from a lagging node, and vouched for it](blocks/wiped-witness-echoes.md)
 
 ## Trust
 

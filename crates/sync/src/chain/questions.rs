@@ -177,12 +177,12 @@ impl Chain {
     }
 
     /// Whether the answers to `question` allow a vote. No node can join at block 0, so a new network begins among empty
-    /// peers. But an empty peer may also have been wiped, and so counts only if all witnesses agree.
+    /// peers. But an empty peer may also have been wiped, and may join from this node. So it counts only if all witnesses agree.
     fn is_vouched_for(&self, question: &Question) -> bool {
         let (answers, are_all) = self.witnesses.answers_to(question);
         let agrees = |answer: &Answer| self.agrees(question, answer);
-        let has_chain = |answer: &&Answer| !matches!(answer.tip, Tip::Empty(_));
-        answers.iter().filter(has_chain).any(agrees) || (are_all && answers.iter().all(agrees))
+        let is_its_own = |answer: &&Answer| !answer.may_be_echo;
+        answers.iter().filter(is_its_own).any(agrees) || (are_all && answers.iter().all(agrees))
     }
 
     /// Whether a witness has shown a header after block `number` that this node cannot verify, as after a restart of the

@@ -44,6 +44,8 @@ pub(super) struct Answer {
     pub tip: Tip,
     /// Its header with the number after the question's parent.
     pub next: Option<BlockRef>,
+    /// Whether all that its sender knows may have come from this node.
+    pub may_be_echo: bool,
 }
 
 /// A question that a witness has been sent. One without lark/4 gets two requests: for the next header, and for the parent's.
@@ -62,6 +64,8 @@ struct Witness {
     /// Its last `Holding`, and whether it has said that it is joining.
     offer: Offer,
     is_joining: bool,
+    /// Whether it has been without a state, and nothing has vouched for this node's chain since. It may have joined from us.
+    may_be_copy: bool,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
     /// When it was last asked, and the question if it still owes the answer.
@@ -79,7 +83,9 @@ struct Witness {
 impl Witness {
     fn answer_to(&self, question: &Question) -> Option<Answer> {
         let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
-        (answered.question.parent == question.parent).then_some(answered.answer)
+        let may_be_echo = self.may_be_copy || matches!(answered.answer.tip, Tip::Empty(_));
+        let answer = Answer { may_be_echo, ..answered.answer };
+        (answered.question.parent == question.parent).then_some(answer)
     }
 
     fn forget_answer(&mut self) {
@@ -195,8 +201,10 @@ impl Witnesses {
     }
 
     pub(crate) fn on_joining(&mut self, peer: PeerId) {
+        let is_vouched_for = self.does_one_vouch() || self.has_operators_word;
         if let Some(witness) = self.peers.get_mut(&peer) {
             witness.is_joining = true;
+            witness.may_be_copy |= !is_vouched_for;
         }
     }
 
@@ -221,6 +229,7 @@ impl Witnesses {
         self.has_operators_word = self.are_named();
         for witness in self.peers.values_mut() {
             witness.precedes_word = witness.vouches;
+            witness.may_be_copy = false;
         }
         self.release_remembered();
     }
@@ -336,6 +345,7 @@ impl Witnesses {
             };
             asked.answer.tip = witness.announced_tip(&asked, parent, self.genesis);
         }
+        witness.may_be_copy |= matches!(asked.answer.tip, Tip::Empty(_));
         let answered = (asked.question, asked.answer);
         witness.answered = Some(asked);
         witness.has_missed_deadline = false;
@@ -348,6 +358,9 @@ impl Witnesses {
         witness.vouches = vouches;
         if vouches {
             self.has_operators_word &= witness.precedes_word;
+            for witness in self.peers.values_mut() {
+                witness.may_be_copy = false;
+            }
             self.release_remembered();
         }
     }

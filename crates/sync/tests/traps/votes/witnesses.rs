@@ -416,3 +416,16 @@ fn a_block_that_waits_at_a_nodes_start_is_refused_when_a_peer_that_it_remembers_
     meet(&mut joiner, &chain, chain.head());
     assert_eq!(answer.try_recv().unwrap(), Err(Rejection::Behind(4)));
 }
+
+#[test]
+fn a_witness_that_may_have_joined_from_this_node_counts_only_once_another_has_vouched() {
+    let (mut joiner, chain) = back_at_block_1(2);
+    joiner.witnesses = vec![5, 6];
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &Gossip::Have(Have { is_joining: true, ..Have::default() }));
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
+    let new = signed_again(&joiner, &chain, 2);
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
+    hear_of(&mut joiner, &chain, &chain.headers[1]);
+    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
+}
