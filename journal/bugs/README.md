@@ -372,6 +372,7 @@ Crashes, bit rot and lost files in the store.
 - [A full disk served a block, and held it back after a power cut](damage/unsynced-mark-on-a-full-disk.md)
 - [A bad sector in the padding of `validators.rlp` failed `backup`](damage/validators-padding-fails-backup.md)
 - [One bad sector in a live page costs the root](damage/bad-sector-in-a-live-page.md)
+- [An old torn write made the scrub open the root that is kept under a heal](damage/torn-write-opens-the-kept-root.md)
 - [A failing backup disk was put down to the node's store](damage/backup-disk-blames-the-node.md)
 - [A stream that was made under `nohup` could not be restored](damage/stream-under-nohup.md)
 - [Streams that began together failed](damage/streams-lock-each-other-out.md)

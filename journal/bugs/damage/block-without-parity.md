@@ -21,4 +21,4 @@ A disk is full sooner, by 1.7% of the write and at most two entries of 35 kB.
 
 ## Test
 
-`no_root_is_declared_without_its_parity_however_little_room_the_disk_has` and `a_backup_that_succeeds_on_a_short_disk_has_its_parity_and_its_vows` in `crates/store/tests/store/parity.rs`.
+`no_root_is_declared_without_its_parity_however_little_room_the_disk_has` and `a_backup_that_succeeds_though_a_call_has_found_no_room_has_its_parity_and_its_vows` in `crates/store/tests/store/parity.rs`.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use twox_hash::XxHash3_64;
 
 use super::folder::{Folder, Name};
-use super::record::LogPosition;
+use super::parity::Parity;
+use super::record::{self, FRAME_BYTES, LogPosition, RecordKind};
+use super::retry::read_either_way;
 use super::system::File;
 use crate::error::unless_damaged;
 use crate::{Error, Result};
@@ -65,13 +67,24 @@ impl Header {
         is_in_place && salt.is_none_or(|salt| salt == self.salt)
     }
 
+    /// Whether the start of a record follows it in `file`, which shows that the first sector is that of the file `name`.
+    /// The header alone does not: a mark's may name the same position.
+    pub(super) fn has_first_record(&self, name: Name, file: &dyn File) -> bool {
+        let number = if let Name::Log(number) = name { number } else { 0 };
+        let start = LogPosition { file: number, offset: HEADER_BYTES };
+        let mut bytes = [0; FRAME_BYTES + 1];
+        read_either_way(file, &mut bytes, HEADER_BYTES.into()).is_ok()
+            && record::framed_length(self.salt, start, &bytes).is_some()
+            && RecordKind::from_byte(bytes[FRAME_BYTES]).is_some_and(RecordKind::is_of_state)
+    }
+
     /// Reads a file's header. It is `None` if it is torn or damaged.
     pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Option<Self>> {
         Self::read_expecting(folder, file, None)
     }
 
     /// The same in a store that should have this `salt`. A disk can give the first sector of another file, so parity is
-    /// also asked about a header that does not fit. That header is returned if parity has no other.
+    /// also asked about a header that does not fit, or that no record follows. That header is returned if parity has no other.
     pub(crate) fn read_expecting(
         folder: &Folder,
         file: &Arc<dyn File>,
@@ -81,10 +94,17 @@ impl Header {
         if unless_damaged(folder.read(file, &mut bytes, 0))?.is_none() {
             return Ok(None);
         }
-        let fits = |header: Self| file.parity().is_none_or(|it| header.fits(it.name(), salt));
-        if !Self::decode(&bytes)?.is_some_and(fits) {
-            // Parity is used only if its own copy of the header is intact.
-            folder.mend(file, (&mut bytes, 0), 0..HEADER_BYTES as usize, |_| true)?;
+        let is_own = |header: Self| {
+            let name = file.parity().map(Parity::name);
+            name.is_none_or(|name| {
+                header.fits(name, salt) && header.has_first_record(name, &**file)
+            })
+        };
+        let found = Self::decode(&bytes)?;
+        if !found.is_some_and(is_own) {
+            // Parity is used only if its own copy of the header is intact. A torn first write is not for it to mend.
+            let is_other = |mended: &[u8]| found.is_none_or(|found| found.encode() != mended);
+            folder.mend(file, (&mut bytes, 0), 0..HEADER_BYTES as usize, is_other)?;
         }
         Self::decode(&bytes)
     }

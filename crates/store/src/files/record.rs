@@ -119,6 +119,12 @@ pub(crate) enum RecordKind {
 }
 
 impl RecordKind {
+    /// Whether only the log or a snapshot has records of this kind.
+    pub(super) fn is_of_state(self) -> bool {
+        use RecordKind::*;
+        !matches!(self, Note | Padding | Block | UncheckedBlock | Floor | Undo | Proofs)
+    }
+
     pub(super) fn from_byte(byte: u8) -> Option<Self> {
         use RecordKind::*;
         let all = [

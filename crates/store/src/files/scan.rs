@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::folder::Folder;
+use super::header::HEADER_BYTES;
 use super::record::{self, FRAME_BYTES, Location, LogPosition, RecordKind};
 use super::system::File;
 use crate::Result;
@@ -83,6 +84,12 @@ impl<'a> Scanner<'a> {
         }
         let salt = self.salt;
         let mut len = self.length_here()?;
+        if len.is_some()
+            && self.may_be_at_stray_sector()
+            && self.mend_here(FRAME_BYTES, |_| true)?
+        {
+            len = self.length_here()?;
+        }
         if len.is_none()
             && self.mend_here(FRAME_BYTES, |it| record::framed_length(salt, start, it).is_some())?
         {
@@ -121,6 +128,14 @@ impl<'a> Scanner<'a> {
             Some(Found::Garbage(_)) => Some(Checked::Garbage(start..self.at)),
             None => None,
         })
+    }
+
+    /// Whether the first record is here, and is one that another file with this number could begin with. The records of
+    /// the block log and the undo log pass their checks in the log too.
+    fn may_be_at_stray_sector(&self) -> bool {
+        let kind = self.window.get((self.at - self.window_start) as usize + FRAME_BYTES);
+        self.at == u64::from(HEADER_BYTES)
+            && kind.and_then(|it| RecordKind::from_byte(*it)).is_none_or(|it| !it.is_of_state())
     }
 
     /// Whether parity has made the next `len` bytes of the window `sound`.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::rehearsal::is_whole_on_device;
+use super::rehearsal::{is_whole_on_device, position_in_header};
 use crate::files::{HEADER_BYTES, Log, Name};
 use crate::{Error, Options, Result, Store};
 
@@ -25,7 +25,16 @@ pub(super) fn scrub_kept_base(log: &Log, go_on: &dyn Fn() -> bool) -> Result<boo
     let numbers = Vec::from_iter(log.files().into_keys().filter(|number| *number <= end.file));
     for number in numbers {
         let Some(file) = log.file(number) else { continue };
-        let bytes = if number == end.file { end.offset.into() } else { file.size()? };
+        // A crash may have left a torn write after a file's end, which the next file names.
+        let named = match log.file(number + 1) {
+            _ if number == end.file => Some(end),
+            Some(next) => position_in_header(log, &next)?,
+            None => None,
+        };
+        let bytes = match named {
+            Some(end) => end.offset.into(),
+            None => file.size()?,
+        };
         if !is_whole_on_device(log, Name::Log(number), &file, bytes, &while_kept)? {
             is_sound = false;
             break;

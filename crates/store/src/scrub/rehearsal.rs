@@ -106,7 +106,7 @@ pub(super) fn is_whole_on_device(
     is_whole(&device, &|| true)
 }
 
-fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<LogPosition>> {
+pub(super) fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<LogPosition>> {
     let header = Header::read(log.folder(), file)?;
     let is_ours = |header: &Header| header.salt == log.salt() && header.network == log.network();
     Ok(header.filter(is_ours).map(|it| it.position))

@@ -144,6 +144,27 @@ fn the_scrub_covers_a_root_that_is_kept_under_a_heal() {
 }
 
 #[test]
+fn the_scrub_of_a_kept_root_does_not_open_that_root_for_the_torn_write_of_an_old_crash() {
+    let (sound, _, _, writes) = before_a_heal();
+    let last = sound.files().into_iter().rfind(|path| is_log(path)).unwrap();
+    for torn in [&[][..], &[1; 100]] {
+        let disk = sound.copy();
+        disk.replace(&last, Some([&sound.read(&last), torn].concat()));
+        let mut store = disk.open_store(tight()).unwrap();
+        for proven in &writes[..50] {
+            store.write(proven).unwrap();
+        }
+        assert!(matches!(store.position(), Position::Pinned(..)));
+        // No opening gets past a mark of a later format.
+        let mut later = disk.read(Path::new("/state/mark"))[..40].to_vec();
+        later[8] = u8::MAX;
+        later.extend(twox_hash::XxHash3_64::oneshot(&later).to_le_bytes());
+        disk.replace(Path::new("/state/mark"), Some(later));
+        assert_eq!(store.reader().scrub(|| true), Ok(true));
+    }
+}
+
+#[test]
 fn a_backup_of_a_copy_that_nobody_has_synced_is_durable() {
     let disk = followed().1.copy_unsynced();
     let store = disk.open_store(Options { read_only: true, ..options() }).unwrap();

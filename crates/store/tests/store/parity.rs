@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, U256};
 use larkspur_chain::AccountState;
-use larkspur_simfs::{SectorHarm, SimFs};
+use larkspur_simfs::{Errno, SectorHarm, SimFs};
 use larkspur_store::{Detached, Error, FileSystem, Options, ParityCheck, Store};
 use larkspur_trie::{EMPTY_CODE, Proven};
 use rayon::prelude::*;
@@ -384,7 +384,18 @@ fn check_parity_of_twin(sectors: usize) {
                         bad * SECTOR_BYTES..size.min((bad + 1) * SECTOR_BYTES),
                         harm,
                     );
+                    let without_blocks = disk.copy();
                     ours.assert_has_confirmed_root(&validator::recover(&disk, &ours.options, None));
+
+                    // With no saved block to go by, it still opens at no root of the twin's.
+                    without_blocks
+                        .block_log_files()
+                        .iter()
+                        .for_each(|it| without_blocks.replace(it, None));
+                    match without_blocks.open_store(ours.options.clone()) {
+                        Ok(store) => ours.assert_has_confirmed_root(&store),
+                        Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+                    }
                 });
             }
         }
@@ -443,8 +454,9 @@ fn no_root_is_declared_without_its_parity_however_little_room_the_disk_has() {
             let disk = without_unsynced(&disk);
             let largest =
                 disk.files().into_iter().filter(|it| is_log(it)).max_by_key(|it| disk.size(it));
-            let sector = 100 * SECTOR_BYTES..101 * SECTOR_BYTES;
-            disk.harm_sector(&largest.unwrap(), sector, SectorHarm::Zeros);
+            // It takes all of the parity of both columns to mend these.
+            let run = 100 * SECTOR_BYTES..104 * SECTOR_BYTES;
+            disk.harm_sector(&largest.unwrap(), run, SectorHarm::Zeros);
             assert_eq!(disk.open_store(options.clone()).unwrap().head(), Some(world.header()));
         }
         is_committed
@@ -455,20 +467,24 @@ fn no_root_is_declared_without_its_parity_however_little_room_the_disk_has() {
 }
 
 #[test]
-fn a_backup_that_succeeds_on_a_short_disk_has_its_parity_and_its_vows() {
+fn a_backup_that_succeeds_though_a_call_has_found_no_room_has_its_parity_and_its_vows() {
     let mut validator = Validator::new(World::sized(0, 4, 0), options());
     validator.confirm(World::block);
-    let back_up = |room_bytes: Option<u64>| {
+    let back_up = |refused_call: Option<u64>| {
         let disk = validator.disk.copy();
         let store = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
-        let before = disk.used_bytes();
-        disk.set_capacity(room_bytes.map(|bytes| before + bytes));
+        let before = disk.calls();
+        if let Some(call) = refused_call {
+            disk.fail_after(call, Errno::NOSPC);
+        }
         store.reader().clone_to(Path::new("/backup")).ok()?;
-        Some((disk.all_files(), disk.used_bytes() - before))
+        Some((disk.all_files(), disk.calls() - before))
     };
-    let (names, bytes) = back_up(None).unwrap();
-    for room_bytes in (0..bytes).step_by(50) {
-        assert!(back_up(Some(room_bytes)).is_none_or(|(it, _)| it == names), "{room_bytes} bytes");
+    let (names, calls) = back_up(None).unwrap();
+    for call in 0..calls {
+        let Some((made, _)) = back_up(Some(call)) else { continue };
+        let mut needed = names.iter().filter(|it| SimFs::is_parity(it) || it.ends_with("vows"));
+        assert_eq!(needed.find(|it| !made.contains(it)), None, "call {call}");
     }
 }
 
@@ -488,7 +504,6 @@ fn a_first_sector_that_is_another_files_or_an_earlier_stores_is_mended() {
     let mut world = World::sized(0, 60, 400);
     let mut store = world.import(&earlier, options());
     let mut strays = first_sectors(&validator.disk);
-    let own_strays = strays.len();
     while !earlier
         .files()
         .contains(&validator.disk.files().into_iter().rfind(|it| is_log(it)).unwrap())
@@ -505,19 +520,41 @@ fn a_first_sector_that_is_another_files_or_an_earlier_stores_is_mended() {
             let len = stray.len().min(sound.len()).min(options().parity_sector_bytes());
             disk.open(path).unwrap().rewrite(&stray[..len], 0).unwrap();
             in_case(format_args!("{path:?}, sector {at}"), || {
-                // Any header of this store could be that of `index`, which a repair makes again.
-                if path.ends_with("index") && at < own_strays {
-                    return validator.assert_has_confirmed_root(&validator::recover(
-                        &disk,
-                        &options(),
-                        None,
-                    ));
-                }
+                validator.assert_has_confirmed_root(&open_in(&disk, SimFs::STORE, true));
                 validator.assert_has_confirmed_root(&disk.open_store(options()).unwrap());
                 assert!(path.ends_with("mark") || disk.read(path) == sound);
             });
         }
     });
+}
+
+/// Their headers fit the log's files. The records of the first two even pass their checks in the log's first file.
+#[test]
+fn a_first_sector_that_is_that_of_a_side_log_or_of_an_earlier_mark_is_mended() {
+    let options = validator::options();
+    let mut validator = Validator::new(World::sized(0, 100, 100), options.clone());
+    let mut strays = Vec::new();
+    for _ in 0..3 {
+        validator.confirm(|world| validator::deploy(world, &code(world.header().number as u8), 1));
+        for path in validator.disk.files().iter().filter(|path| !is_log(path)) {
+            let mut sector = validator.disk.read(path);
+            sector.resize(SECTOR_BYTES, 0);
+            strays.push((path.clone(), sector));
+        }
+        validator = validator.restart().0;
+    }
+    for path in validator.disk.files().iter().filter(|path| is_log(path)) {
+        for (of, stray) in &strays {
+            let (disk, sound) = (validator.disk.copy(), validator.disk.read(path));
+            disk.open(path).unwrap().rewrite(&stray[..SECTOR_BYTES.min(sound.len())], 0).unwrap();
+            in_case(format_args!("{path:?}, of {of:?}"), || {
+                let read = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE);
+                validator.assert_has_confirmed_root(&read.unwrap());
+                validator.assert_has_confirmed_root(&disk.open_store(options.clone()).unwrap());
+                assert!(disk.read(path) == sound);
+            });
+        }
+    }
 }
 
 #[test]

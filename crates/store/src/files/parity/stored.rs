@@ -174,8 +174,8 @@ impl<'a> Look<'a> {
         })
     }
 
-    /// Whether `label` is the file's header. If the header is lost, or does not fit the file's name and its store, then
-    /// the label must fit them.
+    /// Whether `label` is the file's header. If the first sector is lost, or is not shown to be this file's, then the
+    /// label must fit the file's name and its store.
     fn is_own(&mut self, label: &Label) -> bool {
         let intact = |bytes: &Label| Header::decode(bytes).ok().flatten();
         let Some(label) = intact(label) else { return false };
@@ -186,7 +186,10 @@ impl<'a> Look<'a> {
         let mark = self.folder.mark_copies();
         let Some(mark) = self.note(mark) else { return false };
         let fits = |header: Header| header.fits(self.parity.name, mark.salt());
-        fits(label) && !own.is_some_and(fits)
+        fits(label)
+            && !own.is_some_and(|own| {
+                fits(own) && own.has_first_record(self.parity.name, &**self.file)
+            })
     }
 
     /// All entries that protect the byte at `offset`, longest first.
