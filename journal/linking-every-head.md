@@ -18,6 +18,11 @@ Otherwise the head is refused if the node's blocks span 128 numbers, which is mo
 
 A long walk makes way for a poll after eight rounds. If the poll gives another head, the walk is put aside, and a later walk that reaches its head goes on at its lowest block. The longest such run is saved, so a restart goes on there too.
 
+A tester found three holes in the first version. Reads waited anew for each head of a standby that was on a much longer chain, since a new head of ours dropped its walk; such a source now counts as suspect, and the walk is kept.
+A standby at a head from the future took the node there at each poll; such a head is now ignored while another source is well. And a source that gives old blocks only by hash was asked for 16 in each round; a long walk now asks for twice what the last round gave.
+
+The first version also let a walk skip an earlier one without taking over what that had shown of the chain. So the second walk down an idle chain of another id missed its only transaction. A test of real processes that failed once showed it.
+
 ## What is left
 
 - A source that lacks the headers between its head and the node's blocks is still believed for a head with the right chain id, once it has denied one header 40 times in a row in each of two walks. The first version waited a root interval for each, which kept a node from a pruned source for minutes. To refuse would strand every node that was away from a pruned source.

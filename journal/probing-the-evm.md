@@ -21,6 +21,14 @@ Where a fork is only the operator's list, the probe leaves out addresses that ar
 
 A failed comparison is saved with the forks, so that it holds while the source is down, after a restart and in a backup. The next comparison that agrees ends it.
 
+## Three wrong guesses
+
+A tester found them in the first version.
+
+- It took no client's share, so one client's calls at 60 held blocks ran into a provider's rate limit and stopped the node's following. Only the probe at the latest block is free now.
+- It kept a failure as the block's verdict for good, so one HTTP 429 left a block under the wrong rules. The node now tries three times at each working source, and again 5 s later.
+- It asked the source on the call's own thread, so a source that hung stalled calls at blocks that had been compared long before. A call now leaves its thread, waits as a call for `finalized` does, and runs again.
+
 ## What is left
 
 - A source that runs no calls shows nothing. To refuse calls then would break the promise that calls go on while the source is down.

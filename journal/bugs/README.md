@@ -539,6 +539,9 @@ Finding nodes, and a node's own address.
 
 Root sources, other clients, and forks of a pinned state.
 
+- [Under a rate, a large block's receipts were never given](ethereum/large-block-is-never-proved.md)
+- [The manual's step for a fork took a node's peers away](ethereum/from-source-drops-the-peers.md)
+- [A pinned backup ran calls under another fork than its node's `--evm-fork`](ethereum/pin-forgets-the-chosen-fork.md)
 - [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
 - [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)
 - [A canonical block that a heal had skipped was `null` by hash](ethereum/skipped-block-is-null.md)

@@ -117,7 +117,12 @@ func (h *history) judge(i int) {
 		h.hold(e.Claim, e, e.Value <= e.Limit)
 	case "filter lost":
 		// A root source's headers are in no log, so after a long gap the node has to tell the client.
-		h.hold("in order", e, h.during(e, "down", "sourced"))
+		hasGap := h.during(e, "pause", "source away", "root_source", "slow source") || h.hiccups.between(e.Sent, e.Got) > hearingMs
+		// So it has after a reorganisation below a block that it had skipped before its start.
+		hasNewBranch := slices.ContainsFunc(h.chains, func(c *chain) bool {
+			return slices.ContainsFunc(h.periods[c.name], func(p period) bool { return e.Sent-10_000 <= p.from && p.from <= e.Got })
+		})
+		h.hold("in order", e, h.during(e, "down") || h.during(e, "sourced") && (hasGap || hasNewBranch))
 	case "refetched":
 		h.hold("refetch", e, e.Value <= e.Limit)
 	case "repaired":

@@ -22,7 +22,7 @@ const SYSTEM_CONTRACTS: [&str; 7] = [
 ];
 
 /// One of Ethereum's forks since the merge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 #[expect(missing_docs, reason = "they are names")]
 pub enum Fork {

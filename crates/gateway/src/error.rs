@@ -56,6 +56,8 @@ pub enum SourceError {
          start the node once with --trust-root-source"
     )]
     SharesNoBlock { lowest: u64, highest: u64 },
+    #[error("names block {0}, which is dated in the future by this node's clock")]
+    FromTheFuture(u64),
     #[error("gives a header of block {0} whose fields do not have its hash")]
     AlteredHeader(u64),
     #[error("names block {0}, which is too far from our head to be linked")]

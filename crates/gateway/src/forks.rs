@@ -53,6 +53,9 @@ pub struct ForkList {
     listed: Vec<EthFork>,
     /// Each fork that a source has described, in order of time. Backends may describe one time in several ways.
     described: Vec<ForkConfig>,
+    /// The fork that the operator has chosen for the node's calls, which a backup goes by too.
+    #[serde(default)]
+    pub chosen: Option<Fork>,
     /// The times of each two forks that a source has described as its current one and its next.
     #[serde(default)]
     successions: Vec<(u64, u64)>,
@@ -99,7 +102,11 @@ impl ForkList {
     pub fn to_record(&self, chain_id: u64) -> Option<Vec<u8>> {
         let record = serde_json::to_vec(&(chain_id, self)).expect("every field has a JSON form");
         let is_empty = self.listed.is_empty() && self.described.is_empty();
-        if is_empty && self.other_evm_from.is_none() { None } else { Some(record) }
+        if is_empty && self.other_evm_from.is_none() && self.chosen.is_none() {
+            None
+        } else {
+            Some(record)
+        }
     }
 
     /// The list that has left `record`, unless that is of another chain.

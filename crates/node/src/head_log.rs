@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
+use alloy_primitives::B256;
 use larkspur_chain::{BlockRef, TrustedHeader};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
@@ -31,8 +32,8 @@ struct Log {
     headers: HashMap<BlockRef, TrustedHeader>,
     /// The keys of `headers`, in the order in which they came.
     order: VecDeque<BlockRef>,
-    /// Consecutive blocks whose headers there was no more room for, from number `oldest_filter` on.
-    older: VecDeque<BlockRef>,
+    /// The blocks whose headers there was no more room for, each with its parent's hash, from number `oldest_filter` on. They ascend.
+    older: VecDeque<(BlockRef, B256)>,
     oldest_filter: Option<u64>,
     /// The last head that could be read, or else the newest root that was held at the start.
     latest: Option<TrustedHeader>,
@@ -232,8 +233,8 @@ impl Log {
     }
 
     fn older_parent_of(&self, block: BlockRef) -> Option<BlockRef> {
-        let index = self.older.binary_search(&block).ok()?;
-        Some(self.older[index.checked_sub(1)?])
+        let index = self.older.binary_search_by_key(&block, |(it, _)| *it).ok()?;
+        Some(BlockRef { number: block.number.checked_sub(1)?, hash: self.older[index].1 })
     }
 
     fn add(&mut self, header: &TrustedHeader) {
@@ -251,12 +252,12 @@ impl Log {
     }
 
     fn keep_hash_of(&mut self, header: &TrustedHeader) {
-        let Some(parent) = header.parent_ref() else { return };
-        let shared = self.older.binary_search(&parent).unwrap_or(0);
-        self.older.truncate(shared);
-        self.older.extend([parent, header.block_ref()]);
-        while let Some(first) = self.older.front()
-            && (self.older.len() > MAX_HASHES + 1
+        let block = header.block_ref();
+        if let Err(index) = self.older.binary_search_by_key(&block, |(it, _)| *it) {
+            self.older.insert(index, (block, header.parent));
+        }
+        while let Some((first, _)) = self.older.front()
+            && (self.older.len() > MAX_HASHES
                 || self.oldest_filter.is_none_or(|oldest| first.number < oldest))
         {
             self.older.pop_front();
@@ -266,7 +267,6 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::B256;
     use larkspur_chain::Header;
 
     use super::*;
@@ -351,6 +351,16 @@ mod tests {
         };
         assert_eq!(log.heads_after(&mut { cursor }, &chain[8], &without(0)).unwrap(), chain[1..]);
         assert_eq!(log.heads_after(&mut { cursor }, &chain[8], &without(4)), None);
+    }
+
+    #[test]
+    fn a_filter_that_is_far_behind_outlasts_a_branch_that_the_chain_has_taken_and_left() {
+        let (log, a) = (HeadLog::default(), after(Header::default(), 0xa, MAX_HEADS + 20));
+        let mut cursor = Cursor::at(&a[0]);
+        log.keep_for_filters(Some(cursor.number()));
+        reach(&log, &[&a[..5], &after(*a[1], 0xb, 2), &a[5..]].concat());
+        let blocks = log.blocks_after(&mut cursor, &a[a.len() - 1], &|_| Vec::new());
+        assert_eq!(blocks, Some(a[1..].iter().map(TrustedHeader::block_ref).collect()));
     }
 
     #[test]

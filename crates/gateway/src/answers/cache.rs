@@ -1,6 +1,7 @@
 //! What is kept for all clients, within one bound.
 //!
-//! Each part of a block is kept under the block's hash, and only once it is proved. So nothing here can be stale or false.
+//! Each part of a block is kept under the block's hash, and only once it is proved. So nothing here can be stale or false,
+//! except the `unfinished` receipts, which are proved before they are used.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::Result;
 use super::body::Body;
 use super::links::Link;
 use super::lookups::Signed;
-use super::receipts::Receipts;
+use super::receipts::{Receipts, Unfinished};
 
 /// What an entry of a table takes beyond its key and value.
 const ENTRY_BYTES: usize = 96;
@@ -47,6 +48,10 @@ impl<T: Weighed> Parts<T> {
         self.0.get(&block)
     }
 
+    pub(super) fn take(&self, block: B256) -> Option<T> {
+        Arc::into_inner(self.0.remove(&block)?.1)
+    }
+
     pub(super) fn keep(&self, block: B256, part: T) -> Arc<T> {
         let part = Arc::new(part);
         self.0.insert(block, part.clone());
@@ -71,6 +76,7 @@ pub(super) struct Caches {
     pub headers: Parts<Link>,
     pub bodies: Parts<Body>,
     pub receipts: Parts<Receipts>,
+    pub unfinished: Parts<Unfinished>,
     /// Blocks whose bodies a trusted source gives in another encoding than Ethereum's.
     pub unencodable: Cache<B256, ()>,
     /// A proved block that has the transaction. The chain may have left that block.
@@ -86,9 +92,10 @@ impl Caches {
     pub(super) fn new(bytes: u64) -> Self {
         let sixteenths = |count: u64| bytes / 16 * count;
         Self {
-            headers: Parts::new(sixteenths(3)),
+            headers: Parts::new(sixteenths(2)),
             bodies: Parts::new(sixteenths(4)),
             receipts: Parts::new(sixteenths(5)),
+            unfinished: Parts::new(sixteenths(1)),
             unencodable: table(sixteenths(1) / 4),
             places: table(sixteenths(3) / 4),
             signed: table(sixteenths(2)),

@@ -76,6 +76,7 @@ impl Chain<'_> {
             return Err(Unproved::Encoding.into());
         }
         let mut candidates = Vec::new();
+        let mut counted = 0;
         for start in (first..=last).step_by(HEADERS_AT_ONCE as usize) {
             let numbers = (start..=last).take(HEADERS_AT_ONCE as usize);
             let hashes = numbers.map(|it| self.linked_hash(it)).collect::<Result<Vec<_>>>()?;
@@ -83,7 +84,9 @@ impl Chain<'_> {
                 if !filter.may_match(link.header()?) {
                     continue;
                 }
-                if candidates.len() == MAX_RECEIPTS {
+                // Most blocks with an empty bloom have no logs, and a chain may have little else.
+                counted += usize::from(!link.header()?.logs_bloom.is_zero());
+                if counted > MAX_RECEIPTS {
                     return Err(Unproved::TooWide { first, last: link.number - 1 }.into());
                 }
                 candidates.push(link);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use alloy_consensus::proofs::calculate_receipt_root;
-use alloy_consensus::{EMPTY_ROOT_HASH, Eip658Value, Receipt, ReceiptEnvelope, TxType};
+use alloy_consensus::{EMPTY_ROOT_HASH, Eip658Value, Header, Receipt, ReceiptEnvelope, TxType};
 use alloy_primitives::{B256, Bytes, Log, U8, U64, U128};
 use serde::Deserialize;
 use serde_json::json;
@@ -22,6 +22,11 @@ const RECEIPTS_AT_ONCE: usize = 16;
 /// Blocks that are asked for together have used at most so much gas, which bounds the size of their answers. It is four
 /// of mainnet's at their target.
 const GAS_AT_ONCE: u64 = 120_000_000;
+
+const TRANSFER_GAS: u64 = 21_000;
+
+/// Hashing more receipts takes longer than asking for them.
+const MAX_GUESSED: u64 = 256;
 
 /// The runs of `blocks` whose receipts, and then whose bodies, are asked for together.
 pub(super) fn batches(blocks: &[Arc<Link>]) -> impl Iterator<Item = &[Arc<Link>]> {
@@ -43,8 +48,7 @@ pub(super) struct Receipts(pub Vec<ReceiptEnvelope>);
 impl Weighed for Receipts {
     fn bytes(&self) -> usize {
         let logs = self.0.iter().flat_map(ReceiptEnvelope::logs);
-        let bytes = |log: &Log| size_of::<Log>() + size_of_val(log.topics()) + log.data.data.len();
-        size_of_val(&self.0[..]) + logs.map(bytes).sum::<usize>()
+        size_of_val(&self.0[..]) + logs.map(log_bytes).sum::<usize>()
     }
 }
 
@@ -76,6 +80,39 @@ impl Given {
     }
 }
 
+/// The receipts of a block that has only plain transfers of one type. Those can be guessed, and the root proves the guess.
+fn of_plain_transfers(header: &Header) -> Option<Receipts> {
+    let count = header.gas_used / TRANSFER_GAS;
+    let may_be = header.logs_bloom.is_zero() && header.gas_used.is_multiple_of(TRANSFER_GAS);
+    if !may_be || count > MAX_GUESSED {
+        return None;
+    }
+    [TxType::Eip1559, TxType::Legacy].into_iter().find_map(|kind| {
+        let receipt = |number| {
+            let cumulative_gas_used = number * TRANSFER_GAS;
+            let receipt = Receipt { status: true.into(), cumulative_gas_used, logs: Vec::new() };
+            ReceiptEnvelope::from_typed(kind, receipt.with_bloom())
+        };
+        let receipts = Vec::from_iter((1..=count).map(receipt));
+        (calculate_receipt_root(&receipts) == header.receipts_root).then_some(Receipts(receipts))
+    })
+}
+
+/// The first receipts of a block that come one by one. Nothing has proved them.
+#[derive(Default)]
+pub(super) struct Unfinished(Vec<Given>);
+
+impl Weighed for Unfinished {
+    fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+            + self.0.iter().flat_map(|it| &it.logs).map(log_bytes).sum::<usize>()
+    }
+}
+
+fn log_bytes(log: &Log) -> usize {
+    size_of::<Log>() + size_of_val(log.topics()) + log.data.data.len()
+}
+
 impl Chain<'_> {
     /// The receipts of `block`, on whichever branch it is.
     pub(super) fn receipts(&self, block: &Link) -> Result<Arc<Receipts>> {
@@ -99,7 +136,9 @@ impl Chain<'_> {
         if block.header().ok()?.receipts_root == EMPTY_ROOT_HASH {
             return Some(Arc::new(Receipts(Vec::new())));
         }
-        self.caches.receipts.get(block.hash)
+        self.caches.receipts.get(block.hash).or_else(|| {
+            Some(self.caches.receipts.keep(block.hash, of_plain_transfers(block.header().ok()?)?))
+        })
     }
 
     /// The receipts of several blocks, which are asked for together.
@@ -125,11 +164,20 @@ impl Chain<'_> {
 
     /// For a source that does not give a block's receipts in one answer.
     fn fetch_one_by_one(&self, block: &Link) -> Result<Receipts> {
+        let mut given = self.caches.unfinished.take(block.hash).unwrap_or_default().0;
+        // A client's share may never last for a whole block, so its next call goes on from here.
+        if let Err(failure) = self.fetch_rest(block, &mut given) {
+            self.caches.unfinished.keep(block.hash, Unfinished(given));
+            return Err(failure);
+        }
+        self.prove_receipts(block, given)
+    }
+
+    fn fetch_rest(&self, block: &Link, given: &mut Vec<Given>) -> Result<()> {
         let read = |text: &str| {
             parse::<Option<Given>>(OF_TRANSACTION, text)?.ok_or(AnswerError::Lacks("a receipt"))
         };
-        let mut given = Vec::new();
-        for some in self.body(block)?.transactions.chunks(RECEIPTS_AT_ONCE) {
+        for some in self.body(block)?.transactions[given.len()..].chunks(RECEIPTS_AT_ONCE) {
             let calls = some.iter().map(|it| (OF_TRANSACTION, json!([it.hash])));
             for (transaction, text) in some.iter().zip(self.source()?.texts(calls.collect())) {
                 given.push(match text.map_err(AnswerError::from).and_then(|it| read(it.get())) {
@@ -140,7 +188,7 @@ impl Chain<'_> {
                 });
             }
         }
-        self.prove_receipts(block, given)
+        Ok(())
     }
 
     fn prove_list(&self, block: &Link, text: &str) -> Result<Receipts> {

@@ -30,7 +30,7 @@ use self::source::{Round, Source};
 pub use self::status::FollowerStatus;
 pub use self::tags::{Tag, link_tag, tagged_block};
 pub use self::walk::Run;
-use self::walk::{Own, Progress, Walk};
+use self::walk::{Origin, Own, Progress, Walk};
 use crate::SourceError;
 
 /// A method and its parameters.
@@ -95,7 +95,7 @@ pub struct FollowerNotes {
     pub descendant: Option<BlockRef>,
     /// The newest head that a source has named, if the store may not show it.
     pub newest: Option<TrustedHeader>,
-    /// How far a long walk has come, so that a restart need not begin it again.
+    /// How far a long walk of a head with our chain id has come, so that a restart need not begin it again.
     pub walked: Option<Run>,
 }
 
@@ -137,6 +137,7 @@ impl Follower {
         let walked = notes.walked.filter(|run| {
             run.lower <= run.upper && held.iter().all(|it| it.number < run.lower.number)
         });
+        let run = walked.map(|run| (run, Origin::Chain(config.chain_id)));
         let canonical = Canonical::new(config.chain_id, &notes);
         Self {
             config,
@@ -153,7 +154,7 @@ impl Follower {
             noted_head: None,
             walked,
             latest_date_ms: u64::MAX,
-            sources: (0..config.sources).map(|_| Source::new(claim.clone(), walked)).collect(),
+            sources: (0..config.sources).map(|_| Source::new(claim.clone(), run)).collect(),
         }
     }
 
@@ -243,8 +244,15 @@ impl Follower {
     ) -> Result<(), SourceError> {
         let named = Head::named_in(answers, self.config.chain_id, self.head.as_ref())?;
         let header = named.header.clone();
-        let source = &mut self.sources[place];
         let is_future = |it: &TrustedHeader| it.timestamp_ms > self.latest_date_ms;
+        let mut others = self.sources.iter().enumerate().filter(|(other, _)| *other != place);
+        if is_future(&header)
+            && self.head.as_ref().is_some_and(|ours| !is_future(&ours.header))
+            && others.any(|(_, source)| source.is_well())
+        {
+            return Err(SourceError::FromTheFuture(header.number));
+        }
+        let source = &mut self.sources[place];
         // A head from the future would otherwise outrank every branch until its date.
         let replaces = |it: &TrustedHeader| {
             is_newer(&header, it)
@@ -286,8 +294,11 @@ impl Follower {
                 return None;
             }
             Progress::Needs(block) => {
+                source.is_suspect |= walk.is_far(&self.own);
                 let length = |run: Run| run.upper.number - run.lower.number;
-                if length(walk.run()) >= self.walked.map_or(0, length) + SAVED_WALK_STEP {
+                let has_grown =
+                    length(walk.run()) >= self.walked.map_or(0, length) + SAVED_WALK_STEP;
+                if has_grown && !walk.may_prove_foreign() {
                     self.walked = Some(walk.run());
                 }
                 if !source.gives_up_on(block, &self.own, &self.config, now) {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::fetch::{BY_NUMBER, is_newer};
 use super::throttle::Throttle;
-use super::walk::{Own, Run, Walk};
+use super::walk::{Origin, Own, Run, Walk};
 use super::{Answer, BlockRef, Call, Canonical, FollowerConfig, LATE_POLLS, MIN_POLL_INTERVAL};
 use crate::SourceError;
 
@@ -78,12 +78,12 @@ pub(super) struct Source {
     pub walk: Option<Walk>,
     pub walk_began_at: Duration,
     /// How far its last walks got, oldest first.
-    pub runs: Vec<Run>,
+    pub runs: Vec<(Run, Origin)>,
     /// The block for want of which its last walk was given up.
     lacked: Option<BlockRef>,
     /// A head newer than ours that it has named, and that could be neither linked nor refused. It may not go back on that.
     pub claim: Option<TrustedHeader>,
-    /// Whether a head of its has come to nothing since it last named ours. Reads then wait for its heads only if no other
+    /// Whether a head of its has come to nothing, or has turned out to be far off, since it last named ours. Reads then wait for its heads only if no other
     /// source is well.
     pub is_suspect: bool,
     /// Whether a head of its has ever been refused. It then stays suspect, since one of its backends is on another chain.
@@ -93,7 +93,7 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub(super) fn new(claim: Option<TrustedHeader>, run: Option<Run>) -> Self {
+    pub(super) fn new(claim: Option<TrustedHeader>, run: Option<(Run, Origin)>) -> Self {
         let stance = if claim.is_some() { Stance::Differs } else { Stance::Unheard };
         Self {
             round: Round::Poll,
@@ -174,11 +174,11 @@ impl Source {
             // A walk that skipped this one would pass the node's block.
             return Some(walk);
         }
-        self.runs.retain(|run| run.upper != walk.run().upper);
+        self.runs.retain(|(run, _)| run.upper != walk.run().upper);
         if self.runs.len() == MAX_RUNS {
             self.runs.remove(0);
         }
-        self.runs.push(walk.run());
+        self.runs.push((walk.run(), walk.origin));
         Some(walk)
     }
 
@@ -216,7 +216,8 @@ impl Source {
     /// Drops what it has named before our new `head`.
     pub(super) fn forget_up_to(&mut self, head: &TrustedHeader) {
         self.claim.take_if(|claim| !is_newer(claim, head));
-        let walk = self.walk.take_if(|walk| !is_newer(&walk.head.header, head));
+        let is_past = self.walk.as_ref().is_some_and(|walk| !is_newer(&walk.head.header, head));
+        let walk = if is_past { self.put_walk_aside() } else { None };
         if walk.is_some_and(|walk| walk.head.header.hash() == head.hash()) {
             self.agree(head);
         }

@@ -51,8 +51,7 @@ impl Follower {
     fn limit(&self, now: Duration) -> Option<u64> {
         let is_awaited = |source: &Source| {
             let is_alive = |moved_at| now < moved_at + self.config.patience();
-            let walk =
-                source.walk.as_ref().filter(|it| !source.is_suspect && !it.is_far(&self.own));
+            let walk = source.walk.as_ref().filter(|_| !source.is_suspect);
             walk.is_some_and(|walk| !walk.is_child && is_alive(walk.moved_at))
         };
         let has = |stance| self.sources.iter().any(|it| it.stance == stance);

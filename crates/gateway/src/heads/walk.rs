@@ -149,7 +149,7 @@ pub(super) enum Progress {
 
 /// What a walk has found out about the chain of its head.
 #[derive(Clone, Copy, PartialEq)]
-enum Origin {
+pub(super) enum Origin {
     /// No block so far has shown it.
     Unknown,
     /// The transactions of this block may show it.
@@ -188,10 +188,12 @@ pub(super) struct Walk {
     pub deep_rounds: u32,
     /// The rounds in a row in which the source has lacked what was asked.
     pub denials: u32,
-    origin: Origin,
+    pub origin: Origin,
     head_call: HeadCall,
     /// An ancestor that an earlier walk has reached.
     shortcut: Option<BlockRef>,
+    /// What that walk had found out. It may have passed the only block that shows the chain.
+    skipped_origin: Origin,
     revision: u64,
 }
 
@@ -214,6 +216,7 @@ impl Walk {
             origin,
             head_call: HeadCall::NotMade,
             shortcut: None,
+            skipped_origin: Origin::Unknown,
             revision: own.canonical.revision,
             head,
         }
@@ -248,7 +251,12 @@ impl Walk {
             Some(skipped) if skipped > 0 => skipped,
             _ => ours.min(self.head.header.number) - self.lowest.number,
         };
-        let width = if self.denials > 1 && !self.is_collecting { 1 } else { width };
+        let width = match self.is_collecting {
+            true => width,
+            false if self.denials > 1 => 1,
+            // A source may give old blocks by hash alone.
+            false => width.min(2 * self.fetched.len()),
+        };
         calls_down_from(self.lowest, likely.min(width as u64))
     }
 
@@ -304,17 +312,23 @@ impl Walk {
     }
 
     /// Notes what the lowest block shows. It fails if that is a reason to refuse the head.
-    fn look_for_link(&mut self, own: &Own, earlier: &[Run]) -> Result<(), SourceError> {
+    fn look_for_link(&mut self, own: &Own, earlier: &[(Run, Origin)]) -> Result<(), SourceError> {
+        let floor = own.canonical.floor();
+        for (run, origin) in earlier.iter().filter(|(run, _)| run.upper == self.lowest) {
+            if floor.is_none_or(|floor| run.lower.number >= floor.number) {
+                self.shortcut = Some(self.shortcut.map_or(run.lower, |it| it.min(run.lower)));
+                match origin {
+                    Origin::Chain(_) => self.origin = *origin,
+                    _ => self.skipped_origin = *origin,
+                }
+            }
+        }
         let ours = self.head.header.network;
         if let Origin::Chain(theirs) = self.origin
             && theirs != ours
         {
             return Err(SourceError::OtherChain { theirs, ours });
         }
-        let floor = own.canonical.floor();
-        let passed = earlier.iter().filter(|run| run.upper == self.lowest).map(|run| run.lower);
-        let usable = passed.filter(|it| floor.is_none_or(|floor| it.number >= floor.number));
-        self.shortcut = usable.chain(self.shortcut).min();
         let deepest = self.run().lower;
         self.is_linked = match floor {
             Some(floor) if deepest.number <= floor.number && deepest != floor => {
@@ -330,7 +344,12 @@ impl Walk {
     }
 
     /// Goes down as far as the headers at hand allow. The `earlier` walks of this source spare what they have passed.
-    pub(super) fn advance(&mut self, own: &Own, earlier: &[Run], now: Duration) -> Progress {
+    pub(super) fn advance(
+        &mut self,
+        own: &Own,
+        earlier: &[(Run, Origin)],
+        now: Duration,
+    ) -> Progress {
         // Another source may have moved our head meanwhile, so that there is now more to collect.
         let lacks_headers = !self.is_collecting
             && self.branch.last().is_some_and(|child| own.needs_parent(child, &self.head.header));
@@ -368,6 +387,9 @@ impl Walk {
                     return Progress::Needs(self.lowest);
                 }
                 if let Some(shortcut) = self.shortcut.take().filter(|it| *it < self.lowest) {
+                    if self.origin == Origin::Unknown {
+                        self.origin = self.skipped_origin;
+                    }
                     self.lowest = shortcut;
                     continue;
                 }

@@ -2,7 +2,8 @@
 
 use std::cell::RefCell;
 
-use alloy_consensus::Header;
+use alloy_consensus::proofs::calculate_receipt_root;
+use alloy_consensus::{Header, Receipt, ReceiptEnvelope};
 use alloy_primitives::{Address, B256, Bloom};
 use larkspur_gateway::answers::{AnswerError, Answers, BlockRef, Filter, Unproved};
 use larkspur_gateway::{Call, SourceError, Upstream};
@@ -279,4 +280,49 @@ fn a_search_of_any_address_is_passed_on_without_an_empty_list_of_addresses() {
     let node = Node::at(&chain).trusting();
     let logs = node.ask(&strict, |it| it.logs_in_range(0..=130, &Filter::default())).unwrap();
     assert_eq!(logs, Value::from_iter(chain.blocks.iter().flat_map(Block::logs).cloned()));
+}
+
+#[test]
+fn blocks_without_logs_do_not_use_up_a_search_and_plain_transfers_cost_no_call() {
+    let mut chain = chain_of(CHAIN_ID, 0);
+    // The model's transaction with nonce 3 fails, and so has no logs.
+    for key in 1..=130 {
+        chain.mine(&[sign(CHAIN_ID, key, 3, 0)]);
+    }
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    let found = node.ask(&source, |it| it.logs_in_range(0..=130, &Filter::default()));
+    assert_eq!(found.unwrap(), json!([]));
+
+    let transfer = |number: u64| {
+        let receipt =
+            Receipt { status: true.into(), cumulative_gas_used: number * 21_000, logs: vec![] };
+        ReceiptEnvelope::Eip1559(receipt.with_bloom())
+    };
+    let receipts_root = calculate_receipt_root(&[1, 2].map(transfer));
+    let header = Header { receipts_root, gas_used: 42_000, ..Header::default() };
+    let mut block = json!(header);
+    block["hash"] = json!(header.hash_slow());
+    let node = Node { held: vec![block], ..node };
+    let down = Scripted(|_, _| Err(SourceError::OutOfTime));
+    let found = node.ask(&down, |it| it.logs_in_range(0..=0, &Filter::default()));
+    assert_eq!(found.unwrap(), json!([]));
+}
+
+#[test]
+fn receipts_that_come_one_by_one_are_kept_when_the_clients_share_ends() {
+    let mut chain = chain_of(CHAIN_ID, 0);
+    let block = chain.mine(&Vec::from_iter((0..40).map(|it| sign(CHAIN_ID, 1, it, 0)))).clone();
+    let (node, source) =
+        (Node::at(&chain), Source { lacks: "eth_getBlockReceipts", ..Source::of(&chain) });
+    let with_one_share = || {
+        source.calls.borrow_mut().clear();
+        let limited = Scripted(|method, params| {
+            if source.calls.borrow().len() == 20 {
+                return Err(SourceError::OverShare);
+            }
+            source.call(method, params)
+        });
+        node.ask(&limited, |it| it.block_receipts(BlockRef::Number(1))).ok()
+    };
+    assert_eq!([(); 3].map(|()| with_one_share()), [None, None, Some(json!(block.receipts))]);
 }

@@ -138,3 +138,19 @@ fn known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head(
     assert_eq!(head_after(with_floor(&ours)), None);
     assert_eq!(head_after(FollowerNotes::default()), None, "it has taken the other chain's head");
 }
+
+#[test]
+fn a_walk_that_goes_on_from_an_earlier_one_keeps_what_that_had_shown_of_the_chain() {
+    let mut other = Chain::new(2, CHAIN_ID + 1, 0);
+    other.grow(30, 1);
+    // Only block 5 has a transaction.
+    for (number, block) in other.blocks.iter_mut().enumerate() {
+        if number != 5 {
+            block["transactions"] = serde_json::json!([]);
+        }
+    }
+    let mut node = Node::at(&other, 0, None, FollowerNotes::default());
+    node.run(300, &other, &[]);
+    assert_eq!(node.head, None);
+    assert!(node.trouble().contains("is on chain 8"), "{}", node.trouble());
+}

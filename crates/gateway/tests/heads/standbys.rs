@@ -64,3 +64,31 @@ fn reads_wait_for_the_reorg_of_a_source_that_has_failed_a_walk_and_recovered() {
     assert_eq!(limit_after(STEPS, &mut node, [&left, &left]), Some(u64::MAX));
     assert_eq!(limit_after(20, &mut node, [&without_parents(chain.grow(4, 3)), &left]), None);
 }
+
+#[test]
+fn a_standby_whose_head_is_from_the_future_does_not_displace_a_sound_source() {
+    let (mut node, mut chain) = start();
+    node.follower.on_clock(10_000);
+    let mut early = chain.clone();
+    early.grow(1, 86_400);
+    chain.grow(2, 2);
+    limit_after(STEPS, &mut node, [&chain, &down(&early)]);
+    for _ in 0..STEPS {
+        limit_after(1, &mut node, [&chain, &early]);
+        assert!(node.reads_at(&chain));
+    }
+}
+
+#[test]
+fn reads_wait_for_a_standby_of_a_much_longer_chain_only_during_its_first_walk() {
+    let (mut node, mut chain) = start();
+    let mut other = Chain::new(2, CHAIN_ID, 20_000_000);
+    other.grow(3_000, 2);
+    limit_after(STEPS, &mut node, [&chain, &other]);
+    for second in 2..5 {
+        chain.grow(1, 2 * second);
+        limit_after(20, &mut node, [&chain, &other]);
+        other.grow(1, 2 * second + 1);
+        assert!((0..60).all(|_| limit_after(1, &mut node, [&chain, &other]).is_some()));
+    }
+}

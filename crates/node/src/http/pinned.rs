@@ -75,6 +75,7 @@ impl Pinned {
             transactions,
         };
         let gateway = Gateway::new(header.network, known, root_source, settings, MAX_PROVED_BYTES);
+        let evm_fork = evm_fork.or(forks.list.lock().chosen);
         Some(Self { reader, header, state, extras, canonical, gateway, forks, evm_fork, commit })
     }
 

@@ -1,7 +1,7 @@
 //! The calls that clients cause. Each waits for its client's share of the source's quota.
 
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use larkspur_gateway::answers::Shares;
 use larkspur_gateway::{SourceError, Upstream};
@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::{RootSources, call_together};
+use super::{RootSource, RootSources, call_together};
 
 /// A node's root sources, as its clients share them.
 pub(crate) struct SharedSources {
@@ -37,12 +37,21 @@ pub(crate) struct ClientCalls<'a> {
 }
 
 impl ClientCalls<'_> {
+    fn source(&self) -> &RootSource {
+        let sources = &self.shared.sources;
+        self.standby.map_or_else(|| sources.in_use(), |place| sources.at(place))
+    }
+
+    pub(crate) fn pause_left(&self) -> Duration {
+        self.source().pause_left()
+    }
+
     fn text(&self, method: &'static str, params: Value) -> Result<Box<RawValue>, SourceError> {
         let SharedSources { sources, shares, start } = self.shared;
         if Instant::now() >= self.deadline {
             return Err(SourceError::OutOfTime);
         }
-        let source = self.standby.map_or_else(|| sources.in_use(), |place| sources.at(place));
+        let source = self.source();
         // During a pause the call fails without reaching the source, and so is not counted.
         while let Some(client) = self.client.filter(|_| source.pause_left().is_zero()) {
             let taken = shares.lock().take(client, start.elapsed());

@@ -44,7 +44,11 @@ pub struct RootSources {
 impl RootSources {
     /// The sources at `urls`, if there are any. The first is in use.
     pub fn new(urls: impl IntoIterator<Item = Uri>) -> Option<Self> {
-        let source = |url| RootSource { client: RpcClient::new(url), is_reserved: false.into() };
+        let source = |url| RootSource {
+            client: RpcClient::new(url),
+            is_reserved: false.into(),
+            has_trouble: false.into(),
+        };
         let sources: Arc<[_]> = urls.into_iter().map(source).collect();
         (!sources.is_empty()).then(|| Self { sources, in_use: Arc::new(Mutex::new(Ok(0))) })
     }
@@ -107,6 +111,8 @@ pub(crate) struct RootSource {
     /// Whether the source has asked for a pause, and the node has not had its head since. Clients wait until then, so
     /// that they cannot use up the quota that everyone's reads depend on.
     is_reserved: AtomicBool,
+    /// Whether the follower finds anything wrong with it.
+    pub has_trouble: AtomicBool,
 }
 
 impl RootSource {

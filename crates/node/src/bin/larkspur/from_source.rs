@@ -30,6 +30,14 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let source = RootSources::new([args.source]).context("no source is named")?;
     let mut network = ask(&source).map_err(|why| anyhow!("the source {why}"))?;
     network.root_interval = args.root_interval;
+    // No source knows the peers that the operator has named in the file that this one replaces.
+    let replaced = args.output.to.as_ref().filter(|path| path.is_file());
+    let replaced =
+        replaced.and_then(|path| Network::parse(&std::fs::read_to_string(path).ok()?).ok());
+    if let Some(replaced) = replaced.filter(|it| it.id == network.id) {
+        network.bootnodes = replaced.bootnodes;
+        network.static_peers = replaced.static_peers;
+    }
     if network.eth.is_none() || network.forks.is_empty() {
         note!(
             "warning: the source does not describe its forks as Ethereum's. Add the [eth] table and \

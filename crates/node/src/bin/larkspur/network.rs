@@ -66,7 +66,7 @@ pub(crate) struct Restart {
 pub(crate) struct Output {
     /// Replace this file in one step, and only on success [default: standard output]
     #[arg(long, value_name = "FILE")]
-    to: Option<PathBuf>,
+    pub to: Option<PathBuf>,
 }
 
 impl Output {

@@ -91,6 +91,7 @@ pub(super) fn start(
         window: network.retained_roots.into(),
         sources: sources.count(),
     };
+    shared.forks.list.lock().chosen = settings.calls.evm_fork;
     // The network file may list other forks than at the last start.
     shared.forks.save();
     let new_heads =
@@ -182,6 +183,9 @@ impl Shell {
     fn publish(&self, follower: &Follower, branch: Option<Vec<TrustedHeader>>) {
         let status = follower.status(self.shared.uptime());
         self.sources.set_in_use(status.in_use.clone());
+        for (place, trouble) in status.troubles.iter().enumerate() {
+            self.sources.at(place).has_trouble.store(trouble.is_some(), SeqCst);
+        }
         *self.shared.lead_over_source.lock() = Some(self.sources.in_use().client.clock_lead());
         let engines_head = self.shared.chain.head_hash();
         let mut state = self.shared.source_state.lock();

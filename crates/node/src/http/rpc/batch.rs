@@ -68,6 +68,8 @@ enum Need {
     Tag(BlockId),
     /// A block that is about to come.
     Block(BlockId),
+    /// The root source's result of the probe for these rules, at the block with this hash.
+    Probe(B256, larkspur_evm::Rules),
 }
 
 pub(super) struct Batch {
@@ -269,6 +271,7 @@ impl Batch {
             Ok(Answer::PassedOn(question)) => return Some(Need::Source(question, Vec::new())),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
+            Err(Error::Unprobed(block, rules)) => return Some(Need::Probe(block, rules)),
             Err(Error::LargeCall(spent)) => self.spent_as_small_call = Some(spent),
             Err(error) => self.finish_call(Err(error)),
         }
@@ -304,6 +307,14 @@ impl Batch {
                 }
             }
             Need::Block(block) => self.wait_for(block).await,
+            Need::Probe(block, rules) => {
+                let ask = super::evm::ask_sources(&self.rpc, &self.caller, block, rules);
+                match tokio::time::timeout_at(self.deadline.into(), ask).await {
+                    Ok(Ok(probed)) => self.tags.probed = Some(probed),
+                    Ok(Err(error)) => self.finish_call(Err(error)),
+                    Err(_) => self.finish_call(Err(SourceError::OutOfTime.into())),
+                }
+            }
         }
         if !self.calls.is_empty() {
             self.caller.take_turn().await;
@@ -420,6 +431,7 @@ impl Batch {
     fn finish_call(&mut self, answer: Result<String, Error>) {
         let Some(call) = self.calls.pop_front() else { return };
         self.spent_as_small_call = None;
+        self.tags.probed = None;
         let started = std::mem::replace(&mut self.started, Instant::now());
         if let Some(method) = self.rpc.methods.find(&call) {
             self.rpc.metrics.record(method.name, answer.as_ref().err(), self.started - started);

@@ -63,6 +63,9 @@ pub(in crate::http) enum Error {
     /// It is no small call, as running it for so long has shown. No client sees this: the call is run again.
     #[error("the call needs a thread for large calls")]
     LargeCall(Duration),
+    /// No client sees this either: the call is run again once the root source has run the probe for these rules.
+    #[error("the rules of block {0} have not been compared with the root source's")]
+    Unprobed(alloy_primitives::B256, larkspur_evm::Rules),
     #[error("the EVM failed, which is a bug: {0}")]
     EvmPanicked(String),
     #[error(
@@ -120,7 +123,9 @@ impl Error {
             Self::UnknownFork(_) | Self::NoRules(_) => "unsupported",
             Self::Gateway(AnswerError::Unproved(_)) => "unproved",
             Self::Gateway(AnswerError::NotReached(_) | AnswerError::NotOnChain) => "not_held",
-            Self::EvmPanicked(_) | Self::LargeCall(_) | Self::Gateway(_) => "failed",
+            Self::EvmPanicked(_) | Self::LargeCall(_) | Self::Unprobed(..) | Self::Gateway(_) => {
+                "failed"
+            }
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Proposal(ProposalError::Store(_)) => "failed",
             Self::Proposal(_) | Self::UnknownProposal => "refused",
@@ -214,6 +219,7 @@ impl From<Error> for ErrorObjectOwned {
             | Error::Gateway(_)
             | Error::EvmPanicked(_)
             | Error::LargeCall(_)
+            | Error::Unprobed(..)
             | Error::Interrupted => INTERNAL_ERROR_CODE,
             Error::NoMethod(_) | Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => {
                 METHOD_NOT_FOUND_CODE

@@ -1,6 +1,7 @@
 //! Running the gateway's proofs for a client. The gateway has the logic, and this file its threads and sockets.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
@@ -145,6 +146,15 @@ impl Gateway {
         work: impl FnOnce(&dyn Upstream) -> T,
     ) -> Option<T> {
         self.calls(client, None).map(|calls| work(&calls))
+    }
+
+    /// The sources at which the follower has met no trouble, first the one in use. They are for what all clients need.
+    pub(super) fn working_sources(&self) -> Vec<ClientCalls<'_>> {
+        let Some(calls) = self.calls(None, None) else { return Vec::new() };
+        let sources = &calls.shared.sources;
+        let places = sources.place_in_use().into_iter().chain(sources.standbys());
+        let working = places.filter(|place| !sources.at(*place).has_trouble.load(SeqCst));
+        working.map(|place| ClientCalls { standby: Some(place), ..calls }).collect()
     }
 
     fn calls(&self, client: Option<Host>, deadline: Option<Instant>) -> Option<ClientCalls<'_>> {

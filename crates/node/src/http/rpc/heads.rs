@@ -23,6 +23,14 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Otherwise it looks this often, since a head also grows stale by the clock alone.
 const STALE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
+/// The headers that a heal has passed get to the header log a moment after its head can be read. So a missing one is looked
+/// for so many times, a poll interval apart, before the client is told.
+const LOOKS_FOR_A_HEADER: usize = 40;
+
+fn looks_at(head: &TrustedHeader) -> usize {
+    if head.is_from_root_source() { 1 } else { LOOKS_FOR_A_HEADER }
+}
+
 /// What a server keeps for its clients when another node takes the place of its own.
 #[derive(Default)]
 pub(in crate::http) struct Streams {
@@ -93,15 +101,21 @@ impl Heads {
         if let Some(heads) = self.streams.log.heads_after(cursor, &head, &|_| Vec::new()) {
             return NewHeads { has_gap: false, heads };
         }
-        let (log, source, mut moved, newest) =
-            (self.streams.log.clone(), self.source.clone(), *cursor, head.clone());
-        let read = move || {
-            let heads = log.heads_after(&mut moved, &newest, &|it| source.headers_down_from(it))?;
-            Some((heads, moved))
-        };
-        if let Ok(Some((heads, moved))) = threads.run(client, read).await {
-            *cursor = moved;
-            return NewHeads { has_gap: false, heads };
+        for look in 0..looks_at(&head) {
+            if look > 0 {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            let (log, source, mut moved, newest) =
+                (self.streams.log.clone(), self.source.clone(), *cursor, head.clone());
+            let read = move || {
+                let heads =
+                    log.heads_after(&mut moved, &newest, &|it| source.headers_down_from(it))?;
+                Some((heads, moved))
+            };
+            if let Ok(Some((heads, moved))) = threads.run(client, read).await {
+                *cursor = moved;
+                return NewHeads { has_gap: false, heads };
+            }
         }
         let has_gap = cursor.has_begun();
         *cursor = Cursor::at(&head);
@@ -113,8 +127,16 @@ impl Heads {
     pub(super) fn advance_filter(&self, cursor: &mut Cursor) -> Result<Option<Vec<B256>>, Error> {
         let head = self.readable()?;
         let read = |block| self.source.headers_down_from(block);
-        if let Some(blocks) = self.streams.log.blocks_after(cursor, &head, &read) {
-            return Ok(Some(blocks.iter().map(|block| block.hash).collect()));
+        let since = std::time::Instant::now();
+        loop {
+            if let Some(blocks) = self.streams.log.blocks_after(cursor, &head, &read) {
+                return Ok(Some(blocks.iter().map(|block| block.hash).collect()));
+            }
+            // One look may read very many headers.
+            if since.elapsed() >= POLL_INTERVAL * (looks_at(&head) as u32 - 1) {
+                break;
+            }
+            std::thread::sleep(POLL_INTERVAL);
         }
         if cursor.has_begun() {
             return Ok(None);

@@ -17,6 +17,8 @@ use crate::http::listener::{AnswerSize, Caller};
 pub(super) struct Tags {
     safe: Option<BlockId>,
     finalized: Option<BlockId>,
+    /// This is only for the call that is being run.
+    pub probed: Option<super::evm::Probed>,
 }
 
 impl Tags {

@@ -570,32 +570,89 @@ fn one_client_cannot_spend_more_of_the_sources_quota_than_the_stated_rate() {
     assert!(metrics.contains(&format!("{series} {}\n", spent.load(SeqCst))), "{metrics}");
 }
 
-#[test]
-#[should_panic = "the call has run under the listed rules"]
-fn known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls() {
-    // The source's chain has other rules than the listed ones. At first its result of the probe shows that.
+/// A node at block 2 whose list of forks is wrong. Its block 1 is dated a second earlier.
+fn under_wrong_rules() -> Proved {
     let mut proved = Proved::start(1, "");
-    proved
-        .it
-        .place
-        .write("network.toml", &format!("{NETWORK}[[forks]]\nname = 'cancun'\ntime = 0"));
+    let list = "[[forks]]\nname = 'cancun'\ntime = 0";
+    proved.it.place.write("network.toml", &format!("{NETWORK}{list}"));
     proved.it = proved.it.restart();
     proved.chain.lock().template.timestamp += 1;
-    let call = |proved: &Proved, block: &str| {
-        proved.it.node.call("eth_call", json!([{ "data": "0x00" }, block]))
-    };
     proved.mine(&[]);
-    proved.serve(|method, _, reply| {
+    proved
+}
+
+fn other_result_of_the_probe() -> Value {
+    json!({ "result": format!("0x{:064x}{:064x}", 0x6c61_726b, 1) })
+}
+
+fn call_at(proved: &Proved, block: &str) -> Value {
+    proved.it.node.call("eth_call", json!([{ "data": "0x00" }, block]))
+}
+
+#[test]
+fn a_probe_that_fails_is_tried_again_and_its_verdict_outlasts_a_restart() {
+    let mut proved = under_wrong_rules();
+    let probes = AtomicUsize::new(0);
+    proved.serve(move |method, _, reply| {
         if method == "eth_call" {
-            *reply = json!({ "result": format!("0x{:064x}{:064x}", 0x6c61_726b, 1) });
+            // The first call's three attempts fail, and so does one of the next.
+            let has_failed_enough = probes.fetch_add(1, SeqCst) > 3;
+            *reply = if has_failed_enough {
+                other_result_of_the_probe()
+            } else {
+                json!({ "status": 503 })
+            };
         }
     });
-    assert_eq!(call(&proved, "0x2")["error"]["code"], -32004);
+    proved
+        .it
+        .node
+        .wait_until("the refusal", |_| call_at(&proved, "0x2")["error"]["code"] == -32004);
     proved.serve(|_, _, _| {});
     proved.mine(&[]);
     proved.it = proved.it.restart();
-    assert_eq!(call(&proved, "0x3")["error"]["code"], -32004);
-    let earlier = call(&proved, "0x1");
-    assert!(earlier["result"] == "0x" || earlier["error"]["code"] == -32004, "{earlier}");
-    assert_eq!(earlier["error"]["code"], -32004, "the call has run under the listed rules");
+    assert_eq!(call_at(&proved, "0x3")["error"]["code"], -32004);
+}
+
+#[test]
+#[should_panic = "the call has run under the listed rules"]
+fn known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls() {
+    let proved = under_wrong_rules();
+    let unprobed = call_at(&proved, "0x1");
+    proved.serve(|method, _, reply| {
+        if method == "eth_call" {
+            *reply = other_result_of_the_probe();
+        }
+    });
+    assert_eq!(call_at(&proved, "0x2")["error"]["code"], -32004);
+    assert!(unprobed["error"]["code"] == -32004 || unprobed["result"] == "0x", "{unprobed}");
+    assert_eq!(unprobed["error"]["code"], -32004, "the call has run under the listed rules");
+}
+
+#[test]
+fn a_pinned_backup_runs_calls_under_the_fork_that_was_chosen_for_its_node() {
+    let proved = Proved::start(1, "--evm-fork osaka");
+    proved.it.place.output("backup --datadir data --to backup");
+    let count_leading_zeros = json!([{ "data": "0x60011e5f5260205ff3" }]);
+    let answer = proved.pin("").call("eth_call", count_leading_zeros);
+    assert_eq!(answer["result"], json!(alloy_primitives::B256::with_last_byte(255)), "{answer}");
+}
+
+#[test]
+fn a_network_file_that_is_written_again_from_the_source_keeps_its_peers() {
+    let proved = Proved::start(1, "");
+    proved.serve(|method, _, reply| {
+        if method == "net_version" {
+            *reply = json!({ "result": "7" });
+        }
+    });
+    let Sourced { node, source, place, .. } = &proved.it;
+    let peer = node.enode();
+    place.write(
+        "other.toml",
+        &format!("{NETWORK}static_peers = ['{peer}']\nbootnodes = ['{peer}']"),
+    );
+    place.output(&format!("network from-source {} --to other.toml", source.url));
+    let text = std::fs::read_to_string(place.path("other.toml")).unwrap();
+    assert!(text.contains("12s") && text.matches(&peer).count() == 2, "{text}");
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use self::comparison::Comparisons;
+pub(super) use self::comparison::{Outcome, Probed, ask_sources};
 pub(crate) use self::pool::is_evm_thread;
 pub(super) use self::pool::{SMALL_CALL_THREADS, threads};
 use self::state::HeldState;
@@ -82,7 +83,15 @@ impl Evm {
         }
         let transaction = params.object("the transaction")?;
         let transaction = transaction.ok_or(Error::Params("the transaction is missing".into()))?;
-        let block = params.block()?;
+        let block = match (params.block()?, params.tags.probed) {
+            // A fast chain could otherwise have another latest block after each probe.
+            (BlockId::Latest, Some(probed))
+                if self.hot.open(BlockId::Hash(probed.block)).is_ok() =>
+            {
+                BlockId::Hash(probed.block)
+            }
+            (block, _) => block,
+        };
         let request = Request {
             transaction,
             state: params.object("the state override")?.unwrap_or_default(),
@@ -98,13 +107,8 @@ impl Evm {
                 let state = HeldState::new(source, state, deadline, params.client, false);
                 Ok(Call::new(probe, state, header, source.network(), *rules, deadline)?.output()?)
             };
-            self.comparisons.ensure_source_agrees(
-                source,
-                &self.forks,
-                &state.header,
-                *rules,
-                run,
-            )?;
+            let (sources, probed) = ((source.gateway(), &self.forks), params.tags.probed);
+            self.comparisons.ensure_source_agrees(sources, &state.header, *rules, probed, run)?;
         }
         let start = Instant::now();
         let deadline =
