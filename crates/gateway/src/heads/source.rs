@@ -369,7 +369,8 @@ impl Source {
         if !is_pruned && now < walk.moved_at.max(self.paused_until) + config.patience() {
             return false;
         }
-        if own.may_leave_gap(walk) && self.lacked == Some(block) {
+        let is_foreign = !walk.is_linked && own.shares_no_block_above(block);
+        if own.may_leave_gap(walk) && !is_foreign && self.lacked == Some(block) {
             return true;
         }
         self.complaint = Some(own.cannot_link(walk, failure));

@@ -63,15 +63,25 @@ impl Own {
         (!self.trusts_source).then_some(span)
     }
 
+    /// Whether a walk that has come down to `block` has passed too many of the node's blocks to be of a reorganisation.
+    pub(super) fn shares_no_block_above(&self, block: BlockRef) -> bool {
+        self.span().is_some_and(|(lowest, highest)| {
+            block.number <= lowest && (lowest == 0 || highest - lowest >= DEEPEST_REORG)
+        })
+    }
+
     /// What becomes of a head without a floor whose walk has come down to `block` and met no block of the node's. There
     /// is no verdict while the walk may yet show more.
     fn verdict_at(&self, block: BlockRef) -> Option<Progress> {
         let Some((lowest, highest)) = self.span() else { return Some(Progress::Linked) };
+        if block.number == 0 && self.genesis.is_some_and(|genesis| genesis != block.hash) {
+            return Some(Progress::Refused(SourceError::OtherGenesis));
+        }
         let has_genesis_near = self.genesis.is_some() && block.number <= NEAR_GENESIS;
         if block.number > lowest || has_genesis_near {
             return None;
         }
-        if lowest == 0 || highest - lowest >= DEEPEST_REORG {
+        if self.shares_no_block_above(block) {
             return Some(Progress::Refused(SourceError::SharesNoBlock { lowest, highest }));
         }
         Some(Progress::Linked)

@@ -154,3 +154,16 @@ fn a_walk_that_goes_on_from_an_earlier_one_keeps_what_that_had_shown_of_the_chai
     assert_eq!(node.head, None);
     assert!(node.trouble().contains("is on chain 8"), "{}", node.trouble());
 }
+
+#[test]
+fn a_chain_that_has_none_of_the_nodes_blocks_is_not_taken_because_its_oldest_are_pruned() {
+    for (held, pruned) in [(2, 1), (150, 10)] {
+        let (mut ours, mut other) = (Chain::new(1, CHAIN_ID, 0), Chain::new(2, CHAIN_ID, 0));
+        ours.grow(200, 1);
+        other.grow(300, 2).blocks.drain(..pruned);
+        let genesis = Some(ours.header(0).hash());
+        let mut node = Node::at(&ours, held, genesis, FollowerNotes::default());
+        node.run(600, &other, &[]);
+        assert_eq!(node.head, None, "with {held} held");
+    }
+}
