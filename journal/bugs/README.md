@@ -43,6 +43,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 | [A node confirms no block while a large code holds up its only witness](blocks/large-code-holds-up-a-vote.md) | `known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness` |
 | [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md) | `known_issue_a_draft_is_not_confirmed_for_an_empty_peer_that_shows_its_header` |
+| [Under a renewed network file, a restored node refuses the blocks that it lacks](trust/renewed-file-refuses-old-blocks.md) | `known_issue_a_restored_node_takes_the_blocks_from_before_its_renewed_network_file` |
+| [An old restart file gives up later blocks that are all dated before it](trust/old-restart-file-erases-blocks.md#what-is-left) | `known_issue_a_restart_file_gives_up_no_later_blocks_even_if_all_are_dated_before_it` |
 | [A key that has signed in a rehearsal refuses the real chain's next block](trust/rehearsal-closes-the-real-chain.md) | `known_issue_a_key_that_has_signed_in_a_rehearsal_signs_the_real_chains_next_block` |
 | [After a block is given up, a lagging peer can shorten the node's trust](trust/lagging-peer-shortens-trust.md) | `known_issue_a_lagging_peer_does_not_shorten_the_trust_of_a_node_that_has_given_up_its_block` |
 | [A power cut can leave the probe for room in the folder](room/probe-outlasts-a-power-cut.md) | `known_issue_a_power_cut_while_a_node_probes_for_room_leaves_no_probe_in_its_folder` |
@@ -198,6 +200,7 @@ Validators, handovers, network files, restarts of a network, and clocks.
 - [A restart made a node forget an equivocation](trust/proof-forgotten.md)
 - [The proof of an equivocation hardly spread](trust/proof-not-passed-on.md)
 - [A refused handover that was sent again halted the network](trust/refused-handover-halts.md)
+- [Under a renewed network file, a restored node refuses the blocks that it lacks](trust/renewed-file-refuses-old-blocks.md)
 - [A key that has signed in a rehearsal refuses the real chain's next block](trust/rehearsal-closes-the-real-chain.md)
 - [The blocks of a rehearsed restart counted under the real one](trust/rehearsed-restart-counts.md)
 - [One failed read made a node give up a good network file](trust/reload-blames-the-file.md)

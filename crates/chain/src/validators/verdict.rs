@@ -4,7 +4,7 @@
 //! no part in the verdict: being old contradicts nothing.
 
 use super::{ValidatorHistory, is_past};
-use crate::{Genesis, TrustedHeader};
+use crate::{Genesis, Header, TrustedHeader};
 
 /// Whether a header on our disk belongs to the chain that the network file names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,15 @@ impl ValidatorHistory {
             && header.handover != file.handover
             && (header.epoch == 0 || self.began_before_restart(header))
             && (header.epoch <= file.number || self.is_of_another_line(header))
+    }
+
+    /// Whether any block of a `line`, newest first, is dated after the network file's restart and would be given up by it.
+    /// The blocks on top of that one were made after the restart too, whatever their dates say.
+    pub fn goes_on_after_restart<'a>(&self, line: impl Iterator<Item = &'a Header>) -> bool {
+        let file = self.network.epoch();
+        let Some(restart_ms) = file.restart_ms() else { return false };
+        line.take_while(|header| Some(header.hash()) != file.restarted_from)
+            .any(|header| header.timestamp_ms > restart_ms)
     }
 
     /// Whether the network file is dated a whole trust period after `header`, which is on our disk.

@@ -134,7 +134,13 @@ impl Trust {
         }
         let validators = chain.validators();
         let header = validators.verify(header, unix_ms);
-        let header = header.map_err(|untrusted| untrusted.to_string())?;
+        let header = header.map_err(|untrusted| match untrusted {
+            Untrusted::ExpiredValidators(epoch) if epoch < self.network.epoch().number => format!(
+                "{untrusted}. If this node lacks that block, name a peer that has it, or start the node \
+                 with a network file of that epoch"
+            ),
+            _ => untrusted.to_string(),
+        })?;
         if header.is_handover() && self.network.trust_period.is_none() {
             return Err("it is a handover, and no node follows one without a trust_period".into());
         }

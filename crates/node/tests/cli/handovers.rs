@@ -201,6 +201,40 @@ fn a_lone_node_that_crashed_before_it_recorded_a_handover_takes_the_next_block()
 }
 
 #[test]
+#[should_panic = "a linked block is refused"]
+fn known_issue_a_restored_node_takes_the_blocks_from_before_its_renewed_network_file() {
+    let (place, node) = network();
+    place.output("backup --datadir data --to restored");
+    for (number, flags) in ["--key a.key --key b.key", "--key c.key"].into_iter().enumerate() {
+        let heir = if number == 0 {
+            format!("--next-validator {}", place.output("key new c.key"))
+        } else {
+            String::new()
+        };
+        crate::validating::make_block(&place, &json!([]), &format!("{flags} {heir}"));
+        place.output(crate::validating::SUBMIT);
+        fs::rename(place.path("block.json"), place.path(&format!("{number}.json"))).unwrap();
+    }
+    place.output("network current --datadir data --to current.toml");
+    node.stop();
+
+    let submit = "submit 0.json 1.json --datadir restored";
+    let node = place.start(&format!("{RUN} --datadir restored --network current.toml"));
+    node.wait_until("its root", |status| status["number"] == 0);
+    let output = place.command(submit).output().unwrap();
+    if output.status.success() {
+        return;
+    }
+    assert!(String::from_utf8_lossy(&output.stderr).contains("a network file of that epoch"));
+    node.stop();
+    let node = place.start(&format!("{RUN} --datadir restored"));
+    node.wait_until("its root", |status| status["number"] == 0);
+    place.output(submit);
+    node.wait_for_block(2);
+    panic!("a linked block is refused");
+}
+
+#[test]
 fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_network_file() {
     let (place, first) = network();
     place.output("backup --datadir data --to other");

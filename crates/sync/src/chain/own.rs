@@ -38,6 +38,11 @@ impl Chain {
         let judged = |own: &TrustedHeader| (own.clone(), self.known.validators.verdict(own));
         self.known.standing.base = resume.held.position.base().map(judged);
         self.known.standing.lost = resume.lost.as_ref().map(judged);
+        let highest = resume.lost.as_ref().map_or(0, |lost| lost.number);
+        let lost_blocks = next_blocks.iter().filter(|saved| saved.number() <= highest);
+        let line = resume.logged_headers.iter().chain(lost_blocks.map(|it| &it.signed.header));
+        self.known.standing.goes_on_after_restart =
+            self.known.validators.goes_on_after_restart(line.rev());
         // What the node knows of the chain that is given up goes with it.
         let standing = &self.known.standing;
         let is_given_up =

@@ -20,6 +20,8 @@ pub(super) struct Standing {
     pub lost: Option<(TrustedHeader, Verdict)>,
     /// The hashes of the blocks that the operator has given up.
     pub given_up: Vec<B256>,
+    /// Whether its chain, as it was at the opening, has a block from after the network file's restart.
+    pub goes_on_after_restart: bool,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,
     /// The numbers of the store's tip, unless validators signed that, and of its next block to roll forward with,
@@ -63,7 +65,7 @@ impl Snapshot {
         }
         header.is_from_root_source()
             || self.standing.is_given_up(header)
-            || self.validators.is_before_restart(header)
+            || (self.validators.is_before_restart(header) && !self.standing.goes_on_after_restart)
     }
 
     /// The root source's head, if it is below the store's `own` header. A stale one could not be read anyway.

@@ -92,6 +92,41 @@ fn a_restart_file_gives_up_no_block_that_was_made_after_the_restart_and_accuses_
     }
 }
 
+/// Has a node confirm two blocks with these dates, and meet the chain of a restart at time 100 from block 0.
+/// Returns whether it keeps its blocks.
+fn keeps_its_blocks_under_a_restart(times_ms: [u64; 2]) -> bool {
+    let (mut joiner, mut chain) = left_behind();
+    let validators = vec![address_of(&new_key())];
+    let rehearsal = chain.network.clone().restarted(&chain.headers[0], validators, 100);
+    date(&mut chain, &times_ms);
+    joiner.unix_ms = 1_000;
+    (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    start_under(&mut joiner, &rehearsal);
+    joiner.connect_quietly(5);
+    let first = rehearsal.child(&chain.headers[0], 1_000, chain.headers[4].root, &[]);
+    let first = sign(&rehearsal, first);
+    hear(&mut joiner, &chain, &first);
+    chain.window = 4..=4;
+    let is_settled =
+        |it: &Joiner| it.synced_at().is_some() || it.engine.report().unlinked_anchor.is_some();
+    joiner.run(&chain, |_| true, is_settled);
+    let head = joiner.store().head().unwrap();
+    assert!(head == first || head == chain.headers[2]);
+    head != first
+}
+
+#[test]
+fn a_block_that_is_dated_too_early_does_not_let_a_restart_file_give_up_the_later_dated_ones_below_it()
+ {
+    assert!(keeps_its_blocks_under_a_restart([500, 50]));
+}
+
+#[test]
+#[should_panic = "the blocks are given up"]
+fn known_issue_a_restart_file_gives_up_no_later_blocks_even_if_all_are_dated_before_it() {
+    assert!(keeps_its_blocks_under_a_restart([40, 50]), "the blocks are given up");
+}
+
 #[test]
 fn the_blocks_of_an_earlier_restart_from_the_same_block_count_for_nothing() {
     let (mut joiner, mut chain) = left_behind();

@@ -101,3 +101,10 @@ fn blocks_do_not_keep_a_damaged_store_ahead_of_the_peer_that_can_heal_it() {
 fn saved_blocks_of_the_new_chain_outlast_a_restart_beside_a_base_that_is_given_up() {
     simulate(Setup::draw(2_240, &[]), false).unwrap();
 }
+
+/// Both seeds have validators who sign a second chain, and a node that crashes meanwhile.
+#[test]
+fn no_promise_breaks_in_four_draws_of_two_networks_with_a_second_chain() {
+    let failures = failures(&[840_010_837, 840_010_875], 4, 0);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
