@@ -49,3 +49,16 @@ P15, P37, P45, P49, P166 and P175 change as the design decided. The parity page 
 - **P123.** A named peer that was empty vouches once it has joined, even from the asking node. So an old disk can vote while the named peer that knows better is down. Before, every named peer needed a root.
 - **P22.** A restarted node whose only named peer is the bootnode needs that bootnode to vote. The row says so, but the changelog does not name it.
 - The list of exceptions in `testing/outside/PROMISES.md` lacks P22, P29, P49, P168 and P175. P58 still ends at format 13.
+
+## What was done about it
+
+The authors made these changes after the review. The second reader has not read them.
+
+- A node with a root source may lose a filter only across a pause, trouble at its source, a hiccup of the machine or a new branch. That is still weaker than in 0.4.0, where the filter silently missed blocks instead.
+- The outside check gives no `go-on` beside a deaf peer that is at the node's own block.
+- The two endings of the witness tests are back, and the two seeds run again.
+- The assertion about a complete store counts all debts again.
+- A witness that may have joined from the asking node no longer counts by itself.
+- The changelog and the list of promises name P22, P29 and P123.
+
+The crowd that is killed with its server was not counted on 30 seeds before the change. `promises.md` still says that nothing is read once a head is heard of that may not descend from the root, and [the known issues](../docs/known-issues.md#following-an-ethereum-chain) have two cases against that.

@@ -154,6 +154,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 
 ## Trust
 
+- [A lone node that lost `validators.rlp` could make no block](trust/lost-record-of-handovers.md)
 Validators, handovers, network files, restarts of a network, and clocks.
 
 - [After a block was given up, one fault lowered the floor](trust/floor-falls-on-a-new-chain.md)
