@@ -25,3 +25,9 @@ The node knows this only for one connection, as in release 0.4.0. A joiner with 
 ## Test
 
 `a_witness_that_may_have_joined_from_this_node_counts_only_once_another_has_vouched` in `crates/sync/tests/traps/votes/witnesses.rs`.
+
+## A stall that the fix caused
+
+In a new network of three, two nodes join at once, and each sees the other joining. Each asked its witnesses only once a second. If the first node stopped within that second, neither could vote.
+An old reproducer met that in 3 of 7 runs. A node that nobody has vouched for now asks at once about each new block of its own, and the reproducer passed 18 of 18 times.
+The window of one round trip remains. `a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once` fails without that.

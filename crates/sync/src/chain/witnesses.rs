@@ -273,12 +273,14 @@ impl Witnesses {
             None if self.does_one_vouch() => ANSWER_WAIT,
             None => RETRY_INTERVAL,
         };
+        // A node that has just joined must not wait to be vouched for, since the witness that can do so may go.
+        let is_urgent = question.block.is_some() || !self.does_one_vouch();
         let mut requests = Vec::new();
         if !self.are_needed() {
             return requests;
         }
         for (&peer, witness) in &mut self.peers {
-            let is_new = question.block.is_some() && witness.answer_to(&question).is_none();
+            let is_new = is_urgent && witness.answer_to(&question).is_none();
             let is_due = is_new || witness.asked_at.is_none_or(|at| self.now >= at + interval);
             if witness.open.is_some() || !is_due {
                 continue;

@@ -429,3 +429,20 @@ fn a_witness_that_may_have_joined_from_this_node_counts_only_once_another_has_vo
     hear_of(&mut joiner, &chain, &chain.headers[1]);
     assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
 }
+
+#[test]
+fn a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once() {
+    let (mut joiner, chain) = back_at_block_1(2);
+    joiner.connect_quietly(5);
+    let has_asked = |joiner: &Joiner, next: u64| {
+        let is_it =
+            |it: &Exchange| matches!(it.request, Request::GetTip { number, .. } if number == next);
+        joiner.answered.iter().any(is_it)
+    };
+    let answer = |it: &mut Exchange| it.show_tip(Tip::Unknown);
+    joiner.run(&chain, answer, |joiner| has_asked(joiner, 2));
+    let asked_at = joiner.now;
+    follow(&mut joiner, &chain, 2);
+    joiner.run(&chain, answer, |joiner| has_asked(joiner, 3));
+    assert!(joiner.now < asked_at + Duration::from_millis(900), "{:?}", joiner.now - asked_at);
+}
