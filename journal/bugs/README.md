@@ -541,6 +541,7 @@ Finding nodes, and a node's own address.
 
 ## Ethereum
 
+- [The comparison with the source's EVM can be skipped, or can wait behind a client's requests](ethereum/probe-is-skipped.md)
 Root sources, other clients, and forks of a pinned state.
 
 - [Under a rate, a large block's receipts were never given](ethereum/large-block-is-never-proved.md)

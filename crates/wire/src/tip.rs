@@ -16,9 +16,10 @@ pub enum Tip {
     Unknown,
     /// The chain ends at this block, and the node knows of no higher one.
     At(BlockRef),
-    /// The node has the restart file whose epoch has this `handover` hash, and knows of no block after that restart.
+    /// The node has had a state, has the restart file whose epoch has this `handover` hash, and knows of no block after that restart.
     Restarted(B256),
-    /// The node has no state, and knows of no header of the chain that has this genesis hash.
+    /// The node has no state, and knows of no header of the chain that has this genesis hash. Under a restart file
+    /// the hash is that of [`Self::Restarted`].
     Empty(B256),
 }
 

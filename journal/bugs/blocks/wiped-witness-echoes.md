@@ -20,7 +20,7 @@ After a restart of the network, a witness without a state allows the first block
 
 ## What is left
 
-The node knows this only for one connection, as in release 0.4.0. A joiner with `--plain-snap` does not say that it is joining, so it is noticed only if it answers before it has heard of a header.
+The node knows this only for one connection, as in release 0.4.0.
 
 ## Test
 
@@ -31,3 +31,12 @@ The node knows this only for one connection, as in release 0.4.0. A joiner with 
 In a new network of three, two nodes join at once, and each sees the other joining. Each asked its witnesses only once a second. If the first node stopped within that second, neither could vote.
 An old reproducer met that in 3 of 7 runs. A node that nobody has vouched for now asks at once about each new block of its own, and the reproducer passed 18 of 18 times.
 The window of one round trip remains. `a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once` fails without that.
+
+## The fix was incomplete
+
+A second tester got the second block confirmed all the same: in 4 of 10 starts with `--plain-snap`, which sends no greeting, and in 3 of 38 after a restart of the network, where an empty node answered as if it had a chain and could overtake its greeting. Release 0.4.0 refused in all.
+
+The node now goes by a witness's first `Holding`, which every release sends before it can have joined. If that shows no state, the witness is asked at once. It is its own source only if it then names a chain while it still offers no state, as a node in a heal does.
+An empty node under a restart file says that it is empty. The tester's three forms then showed nothing in two runs each, and the heal of a returning peer still counts.
+
+`a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal` tests both sides. A test of this release had asserted the fault: that such a witness counts while another is down. It now has one witness.

@@ -83,7 +83,10 @@ impl Chain {
         let pending = pending.filter(|header| end.is_some_and(|end| end.hash == header.parent));
         match (end, pending) {
             (_, Some(pending)) => Tip::At(pending.block_ref()),
-            _ if file.restarted_from.is_some() && is_at_restart => Tip::Restarted(file.handover),
+            _ if file.restarted_from.is_some() && is_at_restart => match self.base() {
+                Some(_) => Tip::Restarted(file.handover),
+                None => Tip::Empty(file.handover),
+            },
             // A node without a chain of its own knows only what its peers have told it.
             (Some(end), _) if self.base().is_some() => Tip::At(end),
             (None, _) if self.base().is_none() => Tip::Empty(network.genesis_hash()),
@@ -168,10 +171,10 @@ impl Chain {
                 Some(block) => is_shown(block) && is_shown(tip),
                 None => self.headers().get(tip.number).is_some_and(|it| it.hash() == tip.hash),
             },
-            Tip::Restarted(handover) => {
+            Tip::Empty(genesis) if genesis == network.genesis_hash() => parent.number == 0,
+            Tip::Restarted(handover) | Tip::Empty(handover) => {
                 handover == file.handover && file.restarted_from == Some(parent.hash)
             }
-            Tip::Empty(genesis) => parent.number == 0 && genesis == network.genesis_hash(),
             Tip::Unknown => false,
         }
     }

@@ -58,14 +58,27 @@ struct Asked {
     answer: Answer,
 }
 
+/// Where a witness has its chain from. A peer's first `Holding` comes before it can have joined over that connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Origin {
+    /// It has sent no `Holding` yet.
+    #[default]
+    Unseen,
+    /// Its first showed no state. Its next answer tells a peer in a heal from an empty one.
+    Doubtful,
+    /// It has been empty, and may join from this node.
+    Copy,
+    /// It had a chain when it came, or another has vouched for this node's since.
+    Own,
+}
+
 #[derive(Debug, Default)]
 struct Witness {
     speaks_lark_4: bool,
     /// Its last `Holding`, and whether it has said that it is joining.
     offer: Offer,
     is_joining: bool,
-    /// Whether it has been without a state, and nothing has vouched for this node's chain since. It may have joined from us.
-    may_be_copy: bool,
+    origin: Origin,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
     /// When it was last asked, and the question if it still owes the answer.
@@ -83,9 +96,24 @@ struct Witness {
 impl Witness {
     fn answer_to(&self, question: &Question) -> Option<Answer> {
         let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
-        let may_be_echo = self.may_be_copy || matches!(answered.answer.tip, Tip::Empty(_));
+        let may_be_echo = matches!(self.origin, Origin::Doubtful | Origin::Copy)
+            || matches!(answered.answer.tip, Tip::Empty(_));
         let answer = Answer { may_be_echo, ..answered.answer };
         (answered.question.parent == question.parent).then_some(answer)
+    }
+
+    fn has_state(&self) -> bool {
+        self.offer.roots.is_some() || self.offer.state_bytes.is_some()
+    }
+
+    /// Notes what the `tip` that it has just given shows of its origin.
+    fn learn_origin(&mut self, tip: Tip) {
+        let has_chain = matches!(tip, Tip::At(_) | Tip::Restarted(_));
+        if self.origin == Origin::Doubtful && self.speaks_lark_4 && has_chain && !self.has_state() {
+            self.origin = Origin::Own;
+        } else if self.origin == Origin::Doubtful || matches!(tip, Tip::Empty(_)) {
+            self.origin = Origin::Copy;
+        }
     }
 
     fn forget_answer(&mut self) {
@@ -98,9 +126,9 @@ impl Witness {
     /// Where the chain of a peer without lark/4 ends, if it has shown `parent` and no later header. It can show no
     /// header of block 0, which is not signed, and none of a block that it has only joined or healed to.
     fn announced_tip(&self, asked: &Asked, parent: Option<BlockRef>, genesis: B256) -> Tip {
-        let Offer { roots, blocks, state_bytes } = &self.offer;
-        let newest = self.offer.newest_root().max(blocks.as_ref().map(|blocks| *blocks.end()));
-        let has_state = roots.is_some() || state_bytes.is_some();
+        let newest_block = self.offer.blocks.as_ref().map(|blocks| *blocks.end());
+        let newest = self.offer.newest_root().max(newest_block);
+        let has_state = self.has_state();
         let is_of_block_1 = asked.question.parent.number == 0;
         match parent {
             _ if asked.answer.next.is_some() || newest >= Some(asked.question.number()) => {
@@ -195,17 +223,33 @@ impl Witnesses {
     }
 
     pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer) {
-        if let Some(witness) = self.peers.get_mut(&peer) {
-            witness.offer = offer.clone();
+        let is_vouched_for = self.is_vouched_for();
+        let Some(witness) = self.peers.get_mut(&peer) else { return };
+        witness.offer = offer.clone();
+        if witness.origin != Origin::Unseen {
+            return;
+        }
+        if is_vouched_for || witness.has_state() {
+            witness.origin = Origin::Own;
+        } else {
+            witness.origin = Origin::Doubtful;
+            witness.asked_at = None;
         }
     }
 
     pub(crate) fn on_joining(&mut self, peer: PeerId) {
-        let is_vouched_for = self.does_one_vouch() || self.has_operators_word;
+        let is_vouched_for = self.is_vouched_for();
         if let Some(witness) = self.peers.get_mut(&peer) {
             witness.is_joining = true;
-            witness.may_be_copy |= !is_vouched_for;
+            if !is_vouched_for {
+                witness.origin = Origin::Copy;
+            }
         }
+    }
+
+    /// Whether a copy of this node's chain is as good as any other.
+    fn is_vouched_for(&self) -> bool {
+        self.does_one_vouch() || self.has_operators_word
     }
 
     /// Notes that `peer` has shown a signed header with this `number`, which is dated in our future.
@@ -229,7 +273,7 @@ impl Witnesses {
         self.has_operators_word = self.are_named();
         for witness in self.peers.values_mut() {
             witness.precedes_word = witness.vouches;
-            witness.may_be_copy = false;
+            witness.origin = Origin::Own;
         }
         self.release_remembered();
     }
@@ -347,7 +391,7 @@ impl Witnesses {
             };
             asked.answer.tip = witness.announced_tip(&asked, parent, self.genesis);
         }
-        witness.may_be_copy |= matches!(asked.answer.tip, Tip::Empty(_));
+        witness.learn_origin(asked.answer.tip);
         let answered = (asked.question, asked.answer);
         witness.answered = Some(asked);
         witness.has_missed_deadline = false;
@@ -361,7 +405,7 @@ impl Witnesses {
         if vouches {
             self.has_operators_word &= witness.precedes_word;
             for witness in self.peers.values_mut() {
-                witness.may_be_copy = false;
+                witness.origin = Origin::Own;
             }
             self.release_remembered();
         }

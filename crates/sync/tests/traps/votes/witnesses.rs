@@ -43,8 +43,8 @@ fn a_witness_allows_a_vote_only_if_it_names_the_hash_of_the_parent_or_of_the_blo
 }
 
 #[test]
-fn a_witness_that_connected_with_nothing_counts_once_its_chain_ends_at_the_parent() {
-    let (mut joiner, chain) = back_at_block_1(2);
+fn the_only_witness_counts_once_its_chain_ends_at_the_parent_though_it_connected_with_nothing() {
+    let (mut joiner, chain) = back_at_block_1(1);
     joiner.connect_quietly(5);
     joiner.gossip(5, &EMPTY);
     joiner.run_for(&chain, A_WHILE, |it| it.show_tip(Tip::Unknown));
@@ -445,4 +445,22 @@ fn a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once() {
     follow(&mut joiner, &chain, 2);
     joiner.run(&chain, answer, |joiner| has_asked(joiner, 3));
     assert!(joiner.now < asked_at + Duration::from_millis(900), "{:?}", joiner.now - asked_at);
+}
+
+#[test]
+fn a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal()
+{
+    for is_in_heal in [false, true] {
+        let (mut joiner, chain) = back_at_block_1(2);
+        let tip = Tip::At(chain.headers[1].block_ref());
+        joiner.connect_quietly(5);
+        joiner.gossip(5, &EMPTY);
+        // A joiner with `--plain-snap` does not say that it is joining.
+        let first = if is_in_heal { tip } else { Tip::Unknown };
+        joiner.run_for(&chain, Duration::from_millis(200), |it| it.show_tip(first));
+        joiner.gossip(5, &COMPLETE);
+        let new = signed_again(&joiner, &chain, 2);
+        let verdict = submit_among(&mut joiner, &chain, &new, |it| it.show_tip(tip));
+        assert_eq!(verdict, if is_in_heal { Ok(()) } else { Err(Rejection::NotHeard(1)) });
+    }
 }
