@@ -20,4 +20,4 @@ One small request to each witness every 5 s.
 
 ## Test
 
-`a_witness_that_connected_with_nothing_counts_once_its_chain_ends_at_the_parent` and `a_joiner_says_that_it_is_empty_until_it_hears_of_a_header_and_names_no_block_until_it_has_joined` in `crates/sync/tests/traps/votes/`.
+`a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal` and `a_joiner_says_that_it_is_empty_until_it_hears_of_a_header_and_names_no_block_until_it_has_joined` in `crates/sync/tests/traps/votes/`.
