@@ -272,6 +272,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The tests and the records of 0.4.0: eased tests, and a test for each open bug](tests-and-records-of-0.4.0.md)
 - [A review of the last changes of 0.4.0](review-of-the-last-changes-of-0.4.0.md)
 - [A review of the tests that changed for 0.5.0](review-of-the-tests-of-0.5.0.md)
+- [The reproducers after the first fixes of 0.5.0](reproducers-after-the-first-fixes-of-0.5.0.md)
 - [Tests that only compute run side by side](tests-side-by-side.md)
 
 ### The lab

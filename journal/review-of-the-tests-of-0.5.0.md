@@ -61,4 +61,6 @@ The authors made these changes after the review. The second reader has not read 
 - A witness that may have joined from the asking node no longer counts by itself.
 - The changelog and the list of promises name P22, P29 and P123.
 
+A later reader found the replacement of the test of a witness that connects with nothing stricter.
+
 The crowd that is killed with its server was not counted on 30 seeds before the change. `promises.md` still says that nothing is read once a head is heard of that may not descend from the root, and [the known issues](../docs/known-issues.md#following-an-ethereum-chain) have two cases against that.

@@ -1,6 +1,6 @@
 # A wiped witness joined from a lagging node, and vouched for it
 
-Fixed before a release had it. Found by a tester of the chain, who attacked [the new rule for votes](../../only-a-hash-is-an-answer.md).
+Fixed in part. Found by a tester of the chain, who attacked [the new rule for votes](../../only-a-hash-is-an-answer.md).
 
 ## How it showed
 
@@ -40,3 +40,17 @@ The node now goes by a witness's first `Holding`, which every release sends befo
 An empty node under a restart file says that it is empty. The tester's three forms then showed nothing in two runs each, and the heal of a returning peer still counts.
 
 `a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal` tests both sides. A test of this release had asserted the fault: that such a witness counts while another is down. It now has one witness.
+
+## What a third tester found
+
+These are open. The causes come from reading. The two new stalls stay for now, since without the fix a second block is confirmed.
+
+| case | here | 0.4.0 | cause, and the next thing to try |
+|---|--:|--:|---|
+| A peer joins while the third node vouches, and that node stops just after. No vote. | 3 of 12 | 0 of 18 | An empty answer makes a witness a copy even while another vouches. It should not. |
+| A peer of 0.4.0 heals, the third node stops, and this node restarts. No vote. | 2 of 2 | 0 of 2 | Only a peer with `lark/4` can show that it is in a heal. 0.4.0 counted a first `Holding` that names blocks. |
+| Two nodes heal, and the third stops. One cannot vote. | 3 of 5 | 3 of 6 | A node that is behind asks nobody, so the first answer comes after the heal. It should ask then too. |
+| A wiped peer with `--plain-snap` joins from a stale replica, and passes for a healer. **A second block is confirmed.** | 2 of 2 | 2 of 2 | The same, and the peer announces its state late. |
+
+All four come from guessing a fact that the witness knows: whether it has begun from an empty disk, and who has vouched for it since. It should record that, and say it in its answer.
+`origins.rs` in `crates/sync/tests/traps/votes/` has expected failures for the first and the third case, and for a wiped peer that connects again.

@@ -3,6 +3,7 @@
 mod drafts;
 mod handovers;
 mod operator;
+mod origins;
 mod released;
 mod tips;
 mod witnesses;
