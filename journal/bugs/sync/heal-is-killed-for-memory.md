@@ -37,6 +37,7 @@ Single runs at `--memory 256MiB`, on a machine at a load of 50 to 200.
 | and the allocator keeps nothing, with a limit of 20,000 | 151, 181 | 258, 305 |
 | and spans that are asked for count | | 245 to 266 |
 | and leaves count in place of spans | | 126 to 141 |
+| the same with a limit of 30,000, as it is now, on a quiet machine | 158, 163, and 160 beside fellows | |
 
 - **A span was taken for one leaf.** Neighbouring leaves share a span, so a dense heal passed the limit threefold.
 - **One code let all debts in at once.** The store reports every account that waited for a code, and the engine took those reports in. A stricter test showed that.
