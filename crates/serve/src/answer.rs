@@ -105,7 +105,7 @@ fn answer_on<S: Sink>(
             outlines(&reader.working().with_orphans(), *tree, paths, budget).map(Answer::from)
         }
         _ if request.is_for_pieces() => {
-            pieces::answer::<S>(&reader.sources(), recent, request, encoding, budget)
+            pieces::answer::<S>(reader, recent, request, encoding, budget)
         }
         _ => Ok(Response::refusal(request).into()),
     }

@@ -5,32 +5,36 @@
 
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Error, Scanned, Sources};
+use larkspur_store::{Error, Reader, Scanned, Scans};
 use larkspur_trie::{Account, NodeName, Span, SplitKey, Tree, prove_piece};
 use larkspur_wire::{Answer, Encoding, Request, Response};
 
 use crate::RecentPieces;
-use crate::budget::Budget;
+use crate::budget::{Budget, MAX_LOOKUPS};
 use crate::finder::{Candidate, Finder, Part, Walk};
 use crate::owed::without_owed_storage;
-use crate::ranges::{Accounts, End, SlotRun};
+use crate::ranges::{Accounts, End, MAX_INLINE_PAGE_BYTES, SlotRun};
 use crate::sink::Sink;
 
 /// Any other request is refused.
 pub(crate) fn answer<S: Sink>(
-    sources: &Sources,
+    reader: &Reader,
     recent: &RecentPieces,
     request: &Request,
     encoding: Encoding,
     mut budget: Budget,
 ) -> Result<Answer, Error> {
-    let finder = &mut Finder::new(sources);
+    let sources = reader.sources();
+    let finder = &mut Finder::new(&sources);
     let budget = &mut budget;
     let found = match request {
         Request::GetPiece { node, span, .. } => {
-            piece::<S>(finder, recent, node, *span, encoding, budget)?
+            piece::<S>(reader, finder, recent, node, *span, encoding, budget)?
         }
         Request::GetTrees { trees, .. } => {
+            let accounts = Vec::from_iter(trees.iter().take(MAX_LOOKUPS).map(|tree| tree.0));
+            let scans = Scans::Storage(&accounts, Span::ALL);
+            budget.read_ahead(|bytes, go_on| reader.read_scans_ahead(scans, bytes, go_on));
             let whole = |&(account, root): &(B256, B256)| {
                 (account, NodeName::top(Tree::Storage(account), root), Span::ALL)
             };
@@ -51,6 +55,7 @@ struct Piece {
 }
 
 fn piece<S: Sink>(
+    reader: &Reader,
     finder: &mut Finder<'_>,
     recent: &RecentPieces,
     node: &NodeName,
@@ -66,6 +71,11 @@ fn piece<S: Sink>(
         // A node that is no longer held is refused, as a root is.
         return Ok(finder.node(node)?.map(|_| answer));
     }
+    let scans = match &node.tree {
+        Tree::Accounts => Scans::Accounts(span, if is_packed { MAX_INLINE_PAGE_BYTES } else { 0 }),
+        Tree::Storage(account) => Scans::Storage(std::slice::from_ref(account), span),
+    };
+    budget.read_ahead(|bytes, go_on| reader.read_scans_ahead(scans, bytes, go_on));
     let piece = match node.tree {
         Tree::Accounts => accounts::<S>(finder, node, span, encoding, budget)?,
         Tree::Storage(account) => storage::<S>(finder, [(account, *node, span)], budget)?,

@@ -135,6 +135,8 @@ impl Task {
 /// What one peer can take on now.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
+    /// Whose it is, while there are fellows.
+    pub peer: Option<PeerId>,
     /// The numbers of the roots that it serves.
     pub roots: Option<RangeInclusive<u64>>,
     /// Those that it serves from before a gap.

@@ -83,7 +83,7 @@ impl Reader {
         let stripe_of =
             |record: Location| (record.start.file, u64::from(record.start.offset) / STRIPE_BYTES);
         let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
-        let later = pages_after(&self.shared.index.read(), &pages);
+        let later = if crate::x("NOSTRIPE") { Vec::new() } else { pages_after(&self.shared.index.read(), &pages) };
         let mut requests = HashMap::<_, usize>::default();
         for request in later.chunks(pages.len()) {
             for stripe in HashSet::<_>::from_iter(request.iter().flat_map(unheld).map(stripe_of)) {
@@ -144,9 +144,13 @@ impl Reader {
 
         let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
-        for (page, _) in &pages {
+        for (page, span) in &pages {
             let base = Extent::of(page.stored.base());
-            fronts.push(if is_large(page) { base.part(OpenPage::FRONT) } else { base });
+            let bytes = page.stored.base().bytes() as usize;
+            let nibble = if page.path.depth() < 64 { usize::from(larkspur_trie::nibble(&span.last, page.path.depth())) } else { 15 };
+            let end = (bytes * (nibble + 2) / 16 + 768).min(bytes);
+            let limit = if crate::x("ONE") { 48 << 10 } else if crate::x("HALF") { 16 << 10 } else { 0 };
+            fronts.push(if !is_large(page) { base } else if end <= limit { base.part(0..end) } else { base.part(OpenPage::FRONT) });
             let delta = page.stored.delta().filter(|delta| !log.deltas().has(*delta));
             fronts.extend(delta.map(Extent::of));
         }

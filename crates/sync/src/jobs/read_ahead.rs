@@ -5,37 +5,53 @@
 //! them cached (journal/a-join-on-cloud-volumes.md).
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{PartsRead, Reader, decode_block};
+use larkspur_store::{PartsRead, Reader, decode_blocks};
 
+use super::LateKeys;
 use crate::chain::Blocks;
 
 /// So many blocks may have been read and not applied. The page cache would not keep the pages of many more.
 const MAX_AHEAD: usize = 3;
 
-/// A block whose pages are to be read.
+/// Blocks whose pages are to be read: all pages of one block, or those of late ranges.
 #[derive(Debug)]
 pub struct ReadAhead {
-    header: TrustedHeader,
-    block: Bytes,
+    blocks: Vec<(TrustedHeader, Bytes)>,
+    late: Option<LateKeys>,
 }
 
 /// What a [`ReadAhead`] has done.
 #[derive(Debug)]
 pub struct BlockRead {
-    number: u64,
+    /// That of its block, unless it was for late ranges.
+    number: Option<u64>,
     parts: PartsRead,
 }
 
 impl ReadAhead {
-    /// Returns once the block's pages are cached. It mostly waits for the disk.
+    /// Returns once the pages are cached. It mostly waits for the disk.
     pub fn run(self, reader: &Reader) -> BlockRead {
-        let body = decode_block(self.header.signed(), &self.block);
-        BlockRead { number: self.header.number, parts: reader.read_blocks_ahead(body.as_slice()) }
+        let bodies = decode_blocks(&self.blocks);
+        match self.late {
+            Some(keys) => BlockRead { number: None, parts: reader.read_blocks_ahead(&keys.changes(&bodies)) },
+            None => BlockRead { number: Some(self.blocks[0].0.number), parts: reader.read_blocks_ahead(&bodies) },
+        }
     }
+}
+
+/// How far the reading for late ranges is.
+#[derive(Debug, Default)]
+enum Late {
+    #[default]
+    Unasked,
+    Due(ReadAhead),
+    UnderWay,
+    Read,
 }
 
 /// Which blocks have been read ahead, one after another, and how long that takes.
@@ -47,22 +63,39 @@ pub(crate) struct Reading {
     current: Option<(u64, Duration)>,
     /// The seconds that the disk will take for a block, once the download has all of its pages.
     block_seconds: Option<f64>,
+    late: Late,
 }
 
 impl Reading {
-    /// The next job, if one is due. The block with the number `first` is the next to be applied.
-    pub(crate) fn take(&mut self, first: u64, blocks: &Blocks, now: Duration) -> Option<ReadAhead> {
+    /// The next job, if one is due. The first of these `numbers` is that of the next block to be applied.
+    pub(crate) fn take(&mut self, numbers: RangeInclusive<u64>, blocks: &Blocks, now: Duration) -> Option<ReadAhead> {
+        match std::mem::replace(&mut self.late, Late::UnderWay) {
+            Late::Due(job) => return Some(job),
+            late => self.late = late,
+        }
+        let first = *numbers.start();
         let from = |number| blocks.first_within(number..=u64::MAX);
         let here = std::iter::successors(from(first), |it| from(it.checked_add(1)?));
         let unread = here.take(MAX_AHEAD).find(|number| !self.read.contains(number));
-        let number = unread.filter(|_| self.current.is_none())?;
+        let number = unread.filter(|it| self.current.is_none() && numbers.contains(it))?;
         self.read.retain(|number| number.saturating_add(MAX_AHEAD as u64) >= first);
-        let (header, block) = blocks.run(number, 1, 0).pop()?;
+        let block = blocks.run(number, 1, 0).pop()?;
         self.current = Some((number, now));
-        Some(ReadAhead { header, block })
+        Some(ReadAhead { blocks: vec![block], late: None })
+    }
+
+    /// Has the pages read that `blocks` change among late `keys`, and returns true, once, when they have been.
+    pub(crate) fn has_read_late(&mut self, blocks: &[(TrustedHeader, Bytes)], keys: &LateKeys) -> bool {
+        match self.late {
+            Late::Unasked => self.late = Late::Due(ReadAhead { blocks: blocks.to_vec(), late: Some(keys.clone()) }),
+            Late::Due(_) | Late::UnderWay => {}
+            Late::Read => self.late = Late::Unasked,
+        }
+        matches!(self.late, Late::Unasked)
     }
 
     pub(crate) fn on_read(&mut self, BlockRead { number, parts }: BlockRead, now: Duration) {
+        let Some(number) = number else { return self.late = Late::Read };
         let Some((_, began_at)) = self.current.take_if(|(it, _)| *it == number) else { return };
         self.read.insert(number);
         match parts {

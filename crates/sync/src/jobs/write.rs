@@ -8,6 +8,7 @@ use larkspur_store::{
 };
 use larkspur_trie::{HealedSpan, Proven};
 
+use super::LateKeys;
 use super::undo::{rewind, undo_heal};
 use crate::held::Held;
 
@@ -49,6 +50,8 @@ pub(crate) enum Change {
     Reserve(usize),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<(TrustedHeader, Bytes)>, NextBlock),
+    /// The same for blocks that all but these keys have had.
+    RollAgain(Vec<(TrustedHeader, Bytes)>, NextBlock, LateKeys),
     /// The same for [`Store::roll_forward_over_debts`].
     RollOverDebts(Vec<(TrustedHeader, Bytes)>, NextBlock),
     /// A validator's block. It is all or nothing.
@@ -81,6 +84,7 @@ impl Change {
             Self::Blocks { blocks, .. }
             | Self::Replay { blocks, .. }
             | Self::RollForward(blocks, _)
+            | Self::RollAgain(blocks, ..)
             | Self::RollOverDebts(blocks, _) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Self::Submitted { block, .. } => block.len(),
             Self::Proven(..)
@@ -102,6 +106,7 @@ impl Change {
             Self::Blocks { blocks, .. }
             | Self::Replay { blocks, .. }
             | Self::RollForward(blocks, _)
+            | Self::RollAgain(blocks, ..)
             | Self::RollOverDebts(blocks, _) => Some(blocks.last()?.0.number),
             _ => None,
         }
@@ -215,6 +220,12 @@ impl Write {
             }
             Change::RollOverDebts(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward_over_debts(&decode_blocks(&blocks), next_block)?)
+            }
+            Change::RollAgain(blocks, next_block, keys) => {
+                let blocks = decode_blocks(&blocks);
+                let late = keys.changes(&blocks);
+                let roll = |store: &mut Store| store.roll_forward(&late, next_block);
+                Outcome::Stored(if store.is_cold_download() { store.with_parts_of(&late, roll)? } else { roll(store)? })
             }
             Change::RollForward(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward(&decode_blocks(&blocks), next_block)?)

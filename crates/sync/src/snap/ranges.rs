@@ -3,8 +3,12 @@
 //! Keys are hashes, so the bytes in a span follow from its width. Each peer gets the next span
 //! that should fill its reply; no tree is divided in advance, and any tree can occupy every peer.
 
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
+use larkspur_wire::PeerId;
 
 use super::picker::{Picker, complement, within, without};
 use crate::crowd::Item;
@@ -27,6 +31,8 @@ pub(crate) struct Ranges {
     comparing: Gaps,
     /// Bytes to share of the keys.
     density: Ewma,
+    /// The last key that each peer was picked for.
+    last_keys: BTreeMap<PeerId, B256>,
 }
 
 impl Ranges {
@@ -88,7 +94,12 @@ impl Ranges {
         // Most trees that fellows have begun need only a few replies, and the first shows the size.
         let is_new_tree = item.owner.is_some() && self.total_bytes().is_none();
         let share = if is_new_tree { 1.0 } else { self.share_for(size) };
-        let span = picker.span(item, pivot, &self.free, share.min(max_share))?;
+        let next = |last: &B256| Span::ALL.after(last).map(|it| it.first).filter(|it| self.free.contains(it));
+        let peer = picker.peer.peer.filter(|_| picker.peer.source == crate::crowd::Source::Server && larkspur_store::x("RUNS"));
+        let first = peer.and_then(|peer| next(self.last_keys.get(&peer)?));
+        let span = picker.span(item, pivot, &self.free, share.min(max_share), first)?;
+        self.last_keys.retain(|_, last| next(last).is_some());
+        self.last_keys.extend(peer.map(|peer| (peer, span.last)));
         Some(self.take_span(span, size))
     }
 

@@ -29,6 +29,7 @@ use super::ranges::Ranges;
 use super::stranded::Stranded;
 use crate::config::Config;
 use crate::crowd::{Crowd, Item, KEPT_PIVOTS, Lots, OFFER_INTERVAL, Offer, Piece, Source};
+use crate::jobs::LateKeys;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A joiner answers no request that names a state's root, so a span of accounts lies under one of its children.
@@ -69,8 +70,9 @@ pub(super) struct Sharing {
     pub rng: ChaCha8Rng,
     /// The last [`KEPT_PIVOTS`] that have been left, newest first.
     earlier: Vec<Pivot>,
-    /// The first block that some stored ranges of an earlier pivot lack.
+    /// The first block that some stored ranges of an earlier pivot lack, and the keys of those ranges.
     lacked_block: Option<u64>,
+    late: LateKeys,
     /// The blocks that have been applied since those. Such ranges may come after they have left the window.
     rolled: Vec<(TrustedHeader, Bytes)>,
     max_rolled_bytes: usize,
@@ -111,6 +113,7 @@ impl Sharing {
             rng,
             earlier: Vec::new(),
             lacked_block: None,
+            late: LateKeys::default(),
             rolled: Vec::new(),
             max_rolled_bytes: config.block_lookahead_bytes(),
             first_unsaved: 0,
@@ -174,7 +177,10 @@ impl Sharing {
     pub(super) fn on_accepted(&mut self, tree: Tree, span: Span, pivot: Pivot, write: u64) {
         if self.has_been_on() {
             self.unwritten.push((write, tree, span));
-            self.roll_again_from(pivot.number.saturating_add(1));
+            self.has_new_ranges = true;
+            if self.rolled.last().is_some_and(|(last, _)| last.number > pivot.number) {
+                self.roll_again_from(pivot.number + 1, tree, span);
+            }
         }
         if let Some(stranded) = &mut self.stranded {
             stranded.on_accepted(pivot);
@@ -185,12 +191,17 @@ impl Sharing {
         let number = block.0.number;
         self.rolled.insert(self.rolled.partition_point(|it| it.0.number < number), block);
         self.first_unsaved = self.first_unsaved.min(number);
-        self.roll_again_from(number);
+        self.roll_all_again_from(number);
         self.trim_rolled();
     }
 
-    fn roll_again_from(&mut self, number: u64) {
+    fn roll_all_again_from(&mut self, number: u64) {
         self.has_new_ranges = true;
+        self.roll_again_from(number, Tree::Accounts, Span::ALL);
+    }
+
+    fn roll_again_from(&mut self, number: u64, tree: Tree, span: Span) {
+        self.late.insert(tree, span);
         self.lacked_block = Some(self.lacked_block.map_or(number, |first| first.min(number)));
     }
 
@@ -283,12 +294,19 @@ impl SnapSync {
         }
     }
 
-    /// The blocks up to the pivot, if ranges from before them have come since they were applied, and the next
-    /// pass can begin now.
-    pub(crate) fn take_lacked_blocks(&mut self) -> Option<Vec<(TrustedHeader, Bytes)>> {
-        let first = self.sharing.lacked_block.take_if(|_| self.heal.scope().is_none())?;
-        let lacked = self.sharing.rolled.iter().filter(|(header, _)| header.number >= first);
-        Some(Vec::from_iter(lacked.cloned())).filter(|blocks| !blocks.is_empty())
+    /// The blocks up to the pivot, and the ranges from before them that have come since they were applied, if there
+    /// are any and the next pass can begin now.
+    pub(crate) fn lacked_blocks(&self) -> Option<(&[(TrustedHeader, Bytes)], &LateKeys)> {
+        let Sharing { lacked_block, rolled, late, .. } = &self.sharing;
+        let first = lacked_block.filter(|_| self.heal.scope().is_none())?;
+        let lacked = &rolled[rolled.partition_point(|(header, _)| header.number < first)..];
+        (!lacked.is_empty()).then_some((lacked, late))
+    }
+
+    /// Notes that no stored range lacks a block that has been applied.
+    pub(crate) fn on_rolled_again(&mut self) {
+        self.sharing.lacked_block = None;
+        self.sharing.late = LateKeys::default();
     }
 
     /// Work for `peer`. A server's uplink goes first to what would be new to the `crowd`, and the link to

@@ -70,16 +70,17 @@ impl Syncer {
         self.snap.close_unnamed_ranges(self.base().is_none());
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
         let mut skipped = None;
-        if rolling.is_none() {
+        let mut is_rolling = rolling.is_some();
+        if !is_rolling {
             skipped = self.make_up_skipped_blocks(context);
-            self.roll_late_ranges(context);
+            is_rolling = self.roll_late_ranges(context);
         }
         // An early heal would keep the pivot, and leave the join to end with the slow blocks of those seconds.
         let has_rolled = self.snap.pivot().is_some_and(|it| it.number == self.roller.applied_to());
         if has_rolled && self.most_blocks_behind() == 1 {
             self.snap.skip_early_heal();
         }
-        let heal_lead = rolling.is_none().then_some(lead_bytes);
+        let heal_lead = (!is_rolling).then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write, now);
         }
@@ -107,14 +108,18 @@ impl Syncer {
     }
 
     /// Whether blocks are read ahead, and are applied to the download only after that.
-    fn reads_ahead(&self) -> bool {
+    pub(super) fn reads_ahead(&self) -> bool {
         self.held.is_cold_download && self.roller.is_on()
     }
 
     /// The next job that reads the pages of a block, if one is due.
     pub(crate) fn next_to_read_ahead(&mut self, context: Context<'_>) -> Option<ReadAhead> {
         let first = self.roller.next_block().filter(|_| self.reads_ahead())?;
-        self.reading.take(first, context.chain.blocks(), context.now)
+        // The page cache would not keep the pages of a block until a crowd's pivot gets there.
+        let is_early = self.snap.is_sharing() || larkspur_store::x("JIT");
+        let is_ending = self.snap.is_download_ending(context.peers.total_rate() * LEAD_SECONDS);
+        let last = self.snap.pivot().filter(|_| is_early && !is_ending).map_or(u64::MAX, |it| it.number);
+        self.reading.take(first..=last, context.chain.blocks(), context.now)
     }
 
     pub(crate) fn on_read_ahead(&mut self, read: BlockRead, now: Duration) {

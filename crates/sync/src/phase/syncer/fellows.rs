@@ -182,20 +182,26 @@ impl Syncer {
         }
     }
 
-    /// Applies the blocks up to the pivot once more, if ranges from before them have come since the roll. That
-    /// changes no leaf which has had them already. A pass finds what any block that is gone would have changed.
-    pub(super) fn roll_late_ranges(&mut self, Context { chain, now, .. }: Context<'_>) {
-        let Some(pivot) = self.snap.pivot() else { return };
+    /// Applies the blocks up to the pivot to the ranges from before them that have come since the roll. A pass finds
+    /// what any block that is gone would have changed. Returns whether that waits for the disk.
+    pub(super) fn roll_late_ranges(&mut self, Context { chain, now, .. }: Context<'_>) -> bool {
+        let Some(pivot) = self.snap.pivot() else { return false };
         let end = pivot.number.saturating_add(1);
         let next = || NextBlock { number: end, epoch: chain.least_epoch(end) };
         let change = if let Some(blocks) = self.snap.take_blocks_over_debts() {
             Change::RollOverDebts(blocks, next())
-        } else if let Some(blocks) = self.snap.take_lacked_blocks() {
-            Change::RollForward(blocks, next())
+        } else if let Some((blocks, keys)) = self.snap.lacked_blocks() {
+            if self.reads_ahead() && !self.reading.has_read_late(blocks, keys) {
+                return true;
+            }
+            let change = Change::RollAgain(blocks.to_vec(), next(), keys.clone());
+            self.snap.on_rolled_again();
+            change
         } else {
-            return;
+            return false;
         };
         // A crash would cost none of them.
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
+        false
     }
 }

@@ -46,7 +46,7 @@ impl SnapSync {
         sharing.keep_earlier(sharing.earlier.len());
         sharing.trim_rolled();
         // Ranges of any of those pivots may have come after the blocks.
-        sharing.roll_again_from(0);
+        sharing.roll_all_again_from(0);
         self.debts.assume_codes_at(pivot);
     }
 }
