@@ -84,3 +84,9 @@ pub fn x(name: &str) -> bool {
     static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
     X.split(',').any(|it| it == name)
 }
+
+/// Experiment.
+pub fn xn(name: &str, default: usize) -> usize {
+    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
+    X.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
+}

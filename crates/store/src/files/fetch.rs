@@ -77,7 +77,7 @@ impl Answers {
     }
 
     fn depth(&self) -> usize {
-        let all = if self.is_behind.load(Relaxed) { ANSWERS_DEPTH_BEHIND } else { ANSWERS_DEPTH };
+        let all = if self.is_behind.load(Relaxed) { crate::xn("DAB",ANSWERS_DEPTH_BEHIND) } else { crate::xn("DA",ANSWERS_DEPTH) };
         all.div_ceil(self.waiting.load(Relaxed))
     }
 

@@ -80,8 +80,9 @@ impl Reader {
         if log.seems_cached(pages.iter().rev().map(|page| page.stored.base())) {
             return;
         }
+        let stripe = (crate::xn("STRIPE", STRIPE_BYTES as usize >> 10) << 10) as u64;
         let stripe_of =
-            |record: Location| (record.start.file, u64::from(record.start.offset) / STRIPE_BYTES);
+            |record: Location| (record.start.file, u64::from(record.start.offset) / stripe);
         let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
         let later = if crate::x("NOSTRIPE") { Vec::new() } else { pages_after(&self.shared.index.read(), &pages) };
         let mut requests = HashMap::<_, usize>::default();
@@ -91,7 +92,7 @@ impl Reader {
             }
         }
         let extent = |record| match requests.get(&stripe_of(record)) {
-            Some(REQUESTS_FOR_STRIPE..) => Extent::of(record).with_rest_of_stripe(STRIPE_BYTES),
+            Some(count) if *count >= crate::xn("REQ", REQUESTS_FOR_STRIPE) => Extent::of(record).with_rest_of_stripe(stripe),
             _ => Extent::of(record),
         };
         let extents = pages.iter().flat_map(unheld).map(extent);

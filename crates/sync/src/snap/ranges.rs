@@ -29,6 +29,8 @@ pub(crate) struct Ranges {
     /// The stored keys that are known to be as at the pivot, and those that a pass is comparing with it.
     current: Gaps,
     comparing: Gaps,
+    /// The keys that came as pieces of the pivot before this one.
+    previous: Gaps,
     /// Bytes to share of the keys.
     density: Ewma,
     /// The last key that each peer was picked for.
@@ -134,9 +136,12 @@ impl Ranges {
         wanted
     }
 
-    /// Notes that `span` has been accepted, and whether it `is_of_pivot`.
-    pub(super) fn note_origin(&mut self, span: Span, is_of_pivot: bool) {
-        if is_of_pivot {
+    /// Notes that `span` has been accepted, and how many `moves` ago its pivot was left, if it is a piece.
+    pub(super) fn note_origin(&mut self, span: Span, moves: Option<usize>) {
+        if moves == Some(1) {
+            self.previous.insert(span);
+        }
+        if moves == Some(0) {
             self.current.insert(span);
         } else {
             self.current.remove(span);
@@ -145,7 +150,12 @@ impl Ranges {
     }
 
     pub(super) fn on_pivot_moved(&mut self) {
-        self.current = Gaps::default();
+        self.previous = std::mem::take(&mut self.current);
+    }
+
+    /// The keys that came at the pivot, or else at the one before it.
+    pub(super) fn recent(&self, is_at_pivot: bool) -> &Gaps {
+        if is_at_pivot { &self.current } else { &self.previous }
     }
 
     /// The stored keys that are not known to be as at the pivot.

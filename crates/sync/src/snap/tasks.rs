@@ -19,7 +19,8 @@ impl SnapSync {
     fn take_offered(&mut self, peer: &Capacity) -> Option<Assignment> {
         if let Some(crowd) = peer.crowd.as_deref() {
             // Nobody is offered anything after the last pass, so that can go by diffs.
-            let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));
+            let pivot = if self.sharing.compares() { self.heal.pivot() } else { self.pivot };
+            let is_server = pivot.is_some_and(|pivot| peer.holds(pivot));
             let is_hurried = self.is_hurried();
             let diffs = is_server.then(|| self.heal.take(peer, is_hurried, &self.debts)).flatten();
             return diffs.or_else(|| self.take_piece(peer, crowd));

@@ -70,6 +70,7 @@ impl Syncer {
     }
 
     pub(crate) fn on_checkpointed(&mut self) {
+        tracing::info!("YY checkpointed");
         self.backlog.end_checkpoint();
         self.waiting_blocks.on_saved();
     }
