@@ -96,7 +96,12 @@ impl Reader {
             _ => Extent::of(record),
         };
         let extents = pages.iter().flat_map(unheld).map(extent);
-        log.answers().fetch(log, extents.collect(), GAP_BYTES, go_on);
+        crate::files::fetch::COUNT.set((0, 0));
+        log.answers().fetch(log, extents.collect(), (crate::xn("GAP", 32) << 10) as u64, go_on);
+        let (ios, read) = crate::files::fetch::COUNT.get();
+        let kind = match scans { Scans::Accounts(..) => "accounts", Scans::Storage([_], span) if span != Span::ALL => "large", _ => "trees" };
+        let bases = crate::files::fetch::run_count(pages.iter().map(|it| Extent::of(it.stored.base())).collect());
+        tracing::info!("ZZ {kind} {} {} {} {ios} {read} {bases}", pages.len(), pages.iter().map(|it| it.stored.base().bytes()).sum::<u64>(), pages.iter().filter_map(|it| it.stored.delta()).filter(|it| !log.deltas().has(*it)).count());
     }
 
     /// The same for the first `bytes` of the codes with these `hashes`.

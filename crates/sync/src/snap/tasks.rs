@@ -47,7 +47,7 @@ impl SnapSync {
         if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
             return None;
         }
-        let (span, expected) = self.accounts.take(peer.bytes)?;
+        let (span, expected) = self.accounts.take_for(peer)?;
         Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
     }
 

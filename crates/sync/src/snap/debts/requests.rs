@@ -30,7 +30,7 @@ impl DebtQueue {
             return Some(self.take_trees(&accounts, pivot, peer));
         }
         drop(accounts);
-        let (span, expected) = self.edit(first, |entry| entry.ranges.take(peer.bytes))??;
+        let (span, expected) = self.edit(first, |entry| entry.ranges.take_for(peer))??;
         Some(Assignment::new(self.task(&[first], span, pivot), pivot, expected, peer.bytes))
     }
 
