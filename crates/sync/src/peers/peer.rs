@@ -433,6 +433,7 @@ impl Peer {
         let state = if self.is_spared { &Holdings::default() } else { holdings };
         Capacity {
             peer: None,
+            lane: None,
             roots: state.roots(),
             earlier_roots: state.earlier_roots().clone(),
             blocks: holdings.whole_blocks().filter(|_| !self.is_late_with_blocks),

@@ -77,26 +77,28 @@ impl Ranges {
     }
 
     /// The same for `peer`, in a region of its own.
-    pub(crate) fn take_for(&mut self, peer: &crate::task::Capacity) -> Option<(Span, usize)> {
-        let region_bytes = larkspur_store::xn("REGION", 0) << 20;
-        let Some(id) = peer.peer.filter(|_| region_bytes > 0 && self.total_bytes().is_some()) else { return self.take(peer.bytes) };
+    pub(crate) fn take_for(&mut self, peer: &crate::task::Capacity, salt: B256) -> Option<(Span, usize)> {
+        let region_bytes = larkspur_store::xn("REGION", 4) << 20;
+        if peer.lane.is_none() || self.total_bytes().is_none() { return self.take(peer.bytes) }
         let bits = (-self.share_for(region_bytes).log2()).round().clamp(0.0, 32.0) as usize;
         let region = |key: &B256| {
             let mask = alloy_primitives::U256::MAX >> bits;
             let key = alloy_primitives::U256::from_be_bytes(key.0);
             Span { first: (key & !mask).into(), last: (key | mask).into() }
         };
-        self.last_keys.retain(|_, last| within(&self.free, region(last)).next().is_some());
-        let bounds = match self.last_keys.get(&id) {
-            Some(last) => region(last),
-            None => {
-                let unowned = without(self.free.clone(), self.last_keys.values().map(region));
-                unowned.spans().first().map_or(Span::ALL, |it| region(&it.first))
+        let mut rest = Span::ALL;
+        let width = region(&B256::ZERO).share();
+        let first = self.free.spans().first()?.first;
+        loop {
+            let next = region(&within(&self.free, rest).next()?.first);
+            if (Span { first, last: next.last }).share() > width * larkspur_store::xn("WIN", 48) as f64 {
+                return self.take(peer.bytes);
             }
-        };
-        let taken = self.take_within(bounds, peer.bytes)?;
-        self.last_keys.insert(id, taken.0.last);
-        Some(taken)
+            if peer.owns(&(next.first ^ salt)) {
+                return self.take_within(next, peer.bytes);
+            }
+            rest = rest.after(&next.last)?;
+        }
     }
 
     /// The same, of the keys within `bounds`.
