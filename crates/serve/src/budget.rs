@@ -72,7 +72,7 @@ impl Budget {
     /// Lets `read` fetch the bytes that are left from the disk, for as long as its second argument returns true.
     /// The answer's own time begins after that, since an answer that ended sooner would waste those reads.
     pub(crate) fn read_ahead(&mut self, read: impl FnOnce(usize, &dyn Fn() -> bool)) {
-        let end = Instant::now().checked_add(self.time.saturating_mul(larkspur_store::xn("RA", READ_AHEAD_FACTOR as usize) as u32));
+        let end = Instant::now().checked_add(self.time.saturating_mul(READ_AHEAD_FACTOR));
         read(self.bytes_left(), &|| end.is_none_or(|end| Instant::now() < end));
         self.deadline = Instant::now().checked_add(self.time);
     }

@@ -78,15 +78,3 @@ pub use recovery::{Audit, Repair};
 pub use scrub::ParityCheck;
 pub use store::{Applied, Prepared, RootCheck, Sender, Store, Submitted, Written};
 pub use write::account_without_code;
-
-/// Experiment.
-pub fn x(name: &str) -> bool {
-    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.split(',').any(|it| it == name)
-}
-
-/// Experiment.
-pub fn xn(name: &str, default: usize) -> usize {
-    static X: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    X.split(',').find_map(|it| it.strip_prefix(name)?.strip_prefix('=')?.parse().ok()).unwrap_or(default)
-}

@@ -135,9 +135,6 @@ impl Task {
 /// What one peer can take on now.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
-    /// Whose it is, while there are fellows.
-    pub peer: Option<PeerId>,
-    pub lane: Option<(u64, Arc<[u64]>)>,
     /// The numbers of the roots that it serves.
     pub roots: Option<RangeInclusive<u64>>,
     /// Those that it serves from before a gap.
@@ -181,13 +178,6 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub(crate) fn owns(&self, key: &B256) -> bool {
-        use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-        let Some((own, all)) = &self.lane else { return true };
-        let score = |id: &u64| BuildHasherDefault::<DefaultHasher>::new().hash_one((id, key));
-        all.iter().map(score).max() <= Some(score(own))
-    }
-
     /// The same, for replies of no more than `bytes`.
     pub(crate) fn at_most(&self, bytes: usize) -> Self {
         Self {

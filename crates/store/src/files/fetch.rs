@@ -77,7 +77,7 @@ impl Answers {
     }
 
     fn depth(&self) -> usize {
-        let all = if self.is_behind.load(Relaxed) { crate::xn("DAB",ANSWERS_DEPTH_BEHIND) } else { crate::xn("DA",ANSWERS_DEPTH) };
+        let all = if self.is_behind.load(Relaxed) { ANSWERS_DEPTH_BEHIND } else { ANSWERS_DEPTH };
         all.div_ceil(self.waiting.load(Relaxed))
     }
 
@@ -109,10 +109,7 @@ impl Log {
                 wait(oldest);
             }
             if let Some(file) = self.file(file) {
-                let before = read_bytes();
                 file.prefetch(bytes.clone());
-                let got = read_bytes() - before;
-                if got > 0 { COUNT.set((COUNT.get().0 + 1, COUNT.get().1 + got)); }
                 under_way.push_back((file, bytes.end - 1));
             }
         }
@@ -143,13 +140,3 @@ fn reads(extents: Vec<Extent>, gap_bytes: u64) -> impl Iterator<Item = Extent> {
             .map(move |start| Extent { file, bytes: start..end.min(start + ASKED_TOGETHER_BYTES) })
     })
 }
-
-thread_local! { pub(crate) static COUNT: std::cell::Cell<(u64, u64)> = const { std::cell::Cell::new((0, 0)) }; }
-pub(crate) fn read_bytes() -> u64 {
-    if !crate::x("COUNT") { return 0; }
-    let mut usage: [i64; 18] = [0; 18];
-    let text = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
-    usage[0] = text.lines().nth(4).and_then(|it| it.split(' ').nth(1)?.parse().ok()).unwrap_or(0);
-    usage[0] as u64
-}
-pub(crate) fn run_count(all: Vec<Extent>) -> usize { reads(all, 32 << 10).count() }

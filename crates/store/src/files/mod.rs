@@ -9,7 +9,7 @@ mod deltas;
 mod detached;
 mod device;
 mod direct;
-pub(crate) mod fetch;
+mod fetch;
 mod folder;
 mod frozen;
 mod header;

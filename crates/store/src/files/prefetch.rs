@@ -66,7 +66,7 @@ impl Log {
     pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
         let lacking = records.filter(|record| !self.deltas().has(*record));
         if self.answers().use_device() {
-            self.fetch(lacking.map(Extent::of).collect(), BLOCK_BYTES, || crate::xn("DB",DEPTH_BESIDE_ANSWERS));
+            self.fetch(lacking.map(Extent::of).collect(), BLOCK_BYTES, || DEPTH_BESIDE_ANSWERS);
         } else {
             self.prefetch_runs(lacking, BLOCK_BYTES);
         }

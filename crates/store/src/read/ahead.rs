@@ -80,11 +80,10 @@ impl Reader {
         if log.seems_cached(pages.iter().rev().map(|page| page.stored.base())) {
             return;
         }
-        let stripe = (crate::xn("STRIPE", STRIPE_BYTES as usize >> 10) << 10) as u64;
         let stripe_of =
-            |record: Location| (record.start.file, u64::from(record.start.offset) / stripe);
+            |record: Location| (record.start.file, u64::from(record.start.offset) / STRIPE_BYTES);
         let unheld = |page: &IndexedPage| page.stored.records().filter(|it| !log.deltas().has(*it));
-        let later = if crate::x("NOSTRIPE") { Vec::new() } else { pages_after(&self.shared.index.read(), &pages) };
+        let later = pages_after(&self.shared.index.read(), &pages);
         let mut requests = HashMap::<_, usize>::default();
         for request in later.chunks(pages.len()) {
             for stripe in HashSet::<_>::from_iter(request.iter().flat_map(unheld).map(stripe_of)) {
@@ -92,16 +91,11 @@ impl Reader {
             }
         }
         let extent = |record| match requests.get(&stripe_of(record)) {
-            Some(count) if *count >= crate::xn("REQ", REQUESTS_FOR_STRIPE) => Extent::of(record).with_rest_of_stripe(stripe),
+            Some(REQUESTS_FOR_STRIPE..) => Extent::of(record).with_rest_of_stripe(STRIPE_BYTES),
             _ => Extent::of(record),
         };
         let extents = pages.iter().flat_map(unheld).map(extent);
-        crate::files::fetch::COUNT.set((0, 0));
-        log.answers().fetch(log, extents.collect(), (crate::xn("GAP", 32) << 10) as u64, go_on);
-        let (ios, read) = crate::files::fetch::COUNT.get();
-        let kind = match scans { Scans::Accounts(..) => "accounts", Scans::Storage([_], span) if span != Span::ALL => "large", _ => "trees" };
-        let bases = crate::files::fetch::run_count(pages.iter().map(|it| Extent::of(it.stored.base())).collect());
-        tracing::info!("ZZ {kind} {} {} {} {ios} {read} {bases}", pages.len(), pages.iter().map(|it| it.stored.base().bytes()).sum::<u64>(), pages.iter().filter_map(|it| it.stored.delta()).filter(|it| !log.deltas().has(*it)).count());
+        log.answers().fetch(log, extents.collect(), GAP_BYTES, go_on);
     }
 
     /// The same for the first `bytes` of the codes with these `hashes`.
@@ -150,13 +144,9 @@ impl Reader {
 
         let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
-        for (page, span) in &pages {
+        for (page, _) in &pages {
             let base = Extent::of(page.stored.base());
-            let bytes = page.stored.base().bytes() as usize;
-            let nibble = if page.path.depth() < 64 { usize::from(larkspur_trie::nibble(&span.last, page.path.depth())) } else { 15 };
-            let end = (bytes * (nibble + 2) / 16 + 768).min(bytes);
-            let limit = if crate::x("ONE") { 48 << 10 } else if crate::x("HALF") { 16 << 10 } else { 0 };
-            fronts.push(if !is_large(page) { base } else if end <= limit { base.part(0..end) } else { base.part(OpenPage::FRONT) });
+            fronts.push(if is_large(page) { base.part(OpenPage::FRONT) } else { base });
             let delta = page.stored.delta().filter(|delta| !log.deltas().has(*delta));
             fronts.extend(delta.map(Extent::of));
         }

@@ -177,10 +177,6 @@ impl Reader {
         self.published.write().sharing.add(pivot, nodes);
     }
 
-    pub(crate) fn is_shared(&self) -> bool {
-        self.published.read().sharing.nodes().is_some()
-    }
-
     /// See [`Store::leave_pivots_before`](crate::Store::leave_pivots_before). Returns the newest that is left.
     pub(crate) fn leave_pivots_before(&self, number: u64) -> Option<u64> {
         let Published { working, sharing, .. } = &mut *self.published.write();

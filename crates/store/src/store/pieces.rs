@@ -211,8 +211,7 @@ impl Store {
         let bulk_bytes = self.writer.options().bulk_bytes();
         let is_among_bulk =
             self.writer.meta().is_first_download() && self.maintenance.is_bulk(&self.writer);
-        let is_passed_on = crate::x("FILL") && self.is_cold_download() && self.reader.is_shared();
-        let durability = if is_passed_on || (self.cache_credit_bytes >= bulk_bytes.max(bytes) as i64 && !(crate::x("NOCREDIT") && self.is_cold_download())) {
+        let durability = if self.cache_credit_bytes >= bulk_bytes.max(bytes) as i64 {
             Durability::LaterQueued
         } else if bytes >= bulk_bytes
             || (is_among_bulk && bytes >= bulk_bytes / AMONG_BULK_DIVISOR)
@@ -246,7 +245,7 @@ impl Store {
     /// block, would leave the device without writes for a tenth of the time.
     fn queues_all_writes(&self) -> bool {
         self.is_cold_download()
-            && (self.cache_credit_bytes < 0 || crate::x("Q"))
+            && self.cache_credit_bytes < 0
             && (self.writer.meta().is_first_download() || self.maintenance.is_bulk(&self.writer))
     }
 

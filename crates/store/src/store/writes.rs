@@ -192,12 +192,8 @@ impl Store {
         header: TrustedHeader,
         evidence: Evidence,
     ) -> Result<Written> {
-        let io = || std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default().lines().nth(4).unwrap_or_default().to_owned();
-        tracing::info!("XX planned {}", io());
         let debts = self.write_and_hold(changes, meta, header, evidence)?;
-        tracing::info!("XX held {}", io());
         self.maintain()?;
-        tracing::info!("XX maintained {}", io());
         Ok(self.written(debts, true))
     }
 

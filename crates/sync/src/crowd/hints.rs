@@ -83,7 +83,6 @@ impl Hints {
         let changes = self.changes(offer);
         if changes != self.empty() {
             let raw = Gossip::Have(changes).encode();
-            tracing::info!("XX have {} bytes pivot {:?}", raw.payload.len(), self.pivot);
             self.sent.spend(raw.payload.len() + FRAME_BYTES, BUDGET, now);
             messages.extend(fellows.intersection(&self.listeners).map(|it| (*it, raw.clone())));
         }

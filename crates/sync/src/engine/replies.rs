@@ -110,9 +110,7 @@ impl Engine {
             }
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
-                let bytes = proven.bytes();
                 if syncer.accept(assignment, *proven, self.clock.now()) {
-                    tracing::info!("XX got {} {} pv {} {}", if self.peers.get(reply.peer()).is_some_and(|peer| peer.is_fellow()) {"fellow"} else {"server"}, match &assignment.task { Task::AccountRange(_) => "accounts", Task::StorageRanges{span,..} if *span == larkspur_trie::Span::ALL => "trees", Task::StorageRanges{..} => "large", _ => "code"}, assignment.pivot.number, bytes);
                     self.recorder.on_accepted(reply, contents, syncer.snap());
                     if !self.peers.get(reply.peer()).is_some_and(|peer| peer.is_fellow()) {
                         syncer.on_brought(assignment.pivot, self.clock.now());
@@ -120,7 +118,6 @@ impl Engine {
                 }
             }
             (Verdict::Healed(healed), Task::Heal { pass, .. }) => {
-                tracing::info!("YY healed {:?} {}", reply.peer(), healed.len());
                 let liars = syncer.accept_healed(*pass, healed, reply.peer(), self.clock.now());
                 self.recorder.on_healed(reply.bytes());
                 for liar in liars {

@@ -182,9 +182,6 @@ impl Write {
         store: &mut Store,
         go_on: impl Fn() -> bool,
     ) -> Result<Option<WriteResult>> {
-        struct T(std::time::Instant, String);
-        impl Drop for T { fn drop(&mut self) { if self.0.elapsed().as_millis() > 60 { tracing::info!("YY wrote {} {}", self.1, self.0.elapsed().as_millis()) } } }
-        let _t = T(std::time::Instant::now(), match &self.change { Change::Proven(..) => "proven", Change::Healed(..) => "healed", Change::RollAgain(..) => "again", Change::RollForward(..) => "roll", _ => "other" }.into());
         if !self.is_read_ahead {
             return self.make(store, go_on);
         }
@@ -235,7 +232,6 @@ impl Write {
             }
             Change::Blocks { blocks, is_after_absence } => {
                 note_merged(&blocks, is_after_absence, &store.reader());
-                tracing::info!("XX begin {}", blocks[0].0.number);
                 Outcome::Applied(follow(&blocks, store)?)
             }
             Change::Replay { blocks, check, is_after_absence } => {

@@ -39,8 +39,6 @@ pub(super) struct Download {
     /// How many cells of accounts it has.
     pub account_cells: usize,
     pub rolls_forward: bool,
-    /// Whether it takes its pivots from the fine grid.
-    pub keeps_near_head: bool,
     /// Whether passes have been cut short. Fellows then get no say in cutting more.
     pub are_heals_late: bool,
     /// Whether state has stopped coming. The pivot is then worth nothing, and fellows that have finished are servers.
@@ -51,7 +49,6 @@ pub(super) struct Download {
 #[derive(Debug)]
 pub(super) struct Grid {
     roots: u64,
-    network: Network,
     longest_wait: Duration,
     lots: Lots,
     /// Until it has, it may go back to where its fellows are. It chose its first pivot before it knew of any.
@@ -65,7 +62,6 @@ impl Grid {
         let roots = SPACING.div_duration_f64(network.root_interval).ceil() as u32;
         let roots = roots.min(network.retained_roots / 2).max(1);
         Self {
-            network: network.clone(),
             roots: roots.into(),
             longest_wait: network.root_interval * roots / WAIT_DIVISOR,
             lots: Lots(seed),
@@ -81,12 +77,6 @@ impl Grid {
         download: Download,
         votes: &Votes<'_>,
     ) -> Option<Pivot> {
-        let network = &self.network;
-        let spacing = if !download.keeps_near_head { SPACING } else if larkspur_store::x("G1") { SPACING / 8 } else if larkspur_store::x("G4") { SPACING / 2 } else { SPACING / 4 };
-        let roots = spacing.div_duration_f64(network.root_interval).ceil() as u32;
-        let roots = roots.min(network.retained_roots / 2).max(1);
-        self.roots = roots.into();
-        self.longest_wait = if download.keeps_near_head { Duration::ZERO } else { network.root_interval * roots / WAIT_DIVISOR };
         let chosen = self.choose(inputs, download, votes);
         if chosen != inputs.pivot {
             self.waiting_since = None;
@@ -118,7 +108,7 @@ impl Grid {
                 && (votes.holds)(*pivot).unwrap_or_else(|| is_offered(*pivot) || is_held(*pivot))
         };
         let roots = || headers.window().rev().map(Pivot::of);
-        let usable = Vec::from_iter(roots().filter(|it| self.has(*it)).take(if download.keeps_near_head { 8 } else { 2 }).filter(is_usable));
+        let usable = Vec::from_iter(roots().filter(|it| self.has(*it)).take(2).filter(is_usable));
         let common = peers.fellows_pivot(now);
         let (newest, theirs) =
             (usable.first().copied(), usable.iter().copied().find(|it| Some(it.number) == common));

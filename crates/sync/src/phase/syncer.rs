@@ -104,8 +104,6 @@ pub(crate) struct Syncer {
     gathering: Gathering,
     /// See [`Config::merged_bytes`].
     merged_bytes: usize,
-    /// See [`Config::machine_bytes`].
-    machine_bytes: u64,
     pace: BlockPace,
     root_interval: Duration,
     /// How long peers hold a root.
@@ -170,7 +168,6 @@ impl Syncer {
             gathering: Gathering::new(follower.patience().usual()),
             follower,
             merged_bytes: config.merged_bytes(),
-            machine_bytes: config.machine_bytes,
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,

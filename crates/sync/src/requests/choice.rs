@@ -28,7 +28,7 @@ pub(super) fn rank(
     now: Duration,
 ) -> (bool, Duration) {
     // With fellow joiners not all peers are kept busy, so each must get its turn, also one that has never had any.
-    if is_sharing && !larkspur_store::x("RANK") {
+    if is_sharing {
         return (false, peer.pace().next_turn());
     }
     let proven = peer.has_delivered() && peer.conduct().is_good();

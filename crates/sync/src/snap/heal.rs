@@ -181,7 +181,6 @@ impl Heal {
     /// Starts a pass at the top of the account tree. There is nothing to visit if it `is_equal`.
     pub(super) fn start(&mut self, pivot: Pivot, scope: Scope, is_equal: bool) {
         assert!(self.pass.is_none(), "one pass at a time");
-        tracing::info!("XX pass {scope:?}");
         self.last_id += 1;
         self.wide_passes += u64::from(scope > Scope::Held);
         let salt = pivot.root[0].wrapping_add(self.last_id as u8);
@@ -251,7 +250,6 @@ impl Heal {
     /// Ends the pass, and returns the healed leaves that have yet to be written.
     pub(super) fn stop(&mut self, debts: &mut DebtQueue) -> Option<Healed> {
         let mut pass = self.pass.take()?;
-        tracing::info!("XX passed {}", pass.frontier.closed());
         debts.stop_healing(false);
         self.prefetcher.end_pass(pass.scope == Scope::Everything && pass.frontier.len() == 0);
         pass.take_healed()

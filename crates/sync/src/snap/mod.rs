@@ -202,7 +202,6 @@ impl SnapSync {
     }
 
     pub(crate) fn on_sketched(&mut self, Sketches { pass, targets, .. }: Sketches) {
-        tracing::info!("YY sketched {}", targets.len());
         let known = self.heal.on_sketched(pass, targets, &self.sharing.nodes);
         self.accept_diffs(pass, known);
     }

@@ -91,7 +91,7 @@ impl SnapSync {
             // No range can prove that a tree is empty, and its root does.
             Some(_) if pivot.root == EMPTY_ROOT => Some(Scope::Everything),
             Some(_) if self.needs_top_node(pivot) => Some(Scope::Everything),
-            _ if self.sharing.compares()
+            _ if self.sharing.is_on
                 && (self.has_unconfirmed || self.heal.scope() == Some(Scope::Held)) =>
             {
                 lead_bytes.map(|_| Scope::Held)

@@ -105,21 +105,18 @@ impl Picker<'_> {
         pivot: Pivot,
         free: &Gaps,
         share: f64,
-        next: Option<B256>,
     ) -> Option<Span> {
         let offered = Some(self.cells(item, pivot)).filter(|cells| !cells.is_empty())?;
         let cells = offered & Cells::touching(free.spans());
-        let next = next.map(|key| Cells::touching(&[Span::only(key)]) & cells);
-        let next = next.and_then(|it| it.numbers().next());
         // The width is the nearest power of two.
         let count = (share.min(1.0) * SQRT_2 * f64::from(CELLS)) as u16;
         if count == 0 {
             // Only a whole cell can be offered to others, so one that is begun is finished first.
             let begun = cells & Cells::touching(complement(free).spans());
-            let cell = next.or_else(|| self.draw(item, if begun.is_empty() { cells } else { begun }))?;
+            let cell = self.draw(item, if begun.is_empty() { cells } else { begun })?;
             return Some(within(free, Cells::span(cell..cell + 1)).next()?.cut(share));
         }
-        let cell = next.or_else(|| self.draw(item, cells))?;
+        let cell = self.draw(item, cells)?;
         let width = 1 << count.ilog2();
         let block = cell - cell % width;
         let first = (block..=cell).rev().take_while(|at| cells.contains(*at)).last()?;

@@ -3,12 +3,8 @@
 //! Keys are hashes, so the bytes in a span follow from its width. Each peer gets the next span
 //! that should fill its reply; no tree is divided in advance, and any tree can occupy every peer.
 
-use std::collections::BTreeMap;
-
-use alloy_primitives::B256;
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
-use larkspur_wire::PeerId;
 
 use super::picker::{Picker, complement, within, without};
 use crate::crowd::Item;
@@ -29,12 +25,8 @@ pub(crate) struct Ranges {
     /// The stored keys that are known to be as at the pivot, and those that a pass is comparing with it.
     current: Gaps,
     comparing: Gaps,
-    /// The keys that came as pieces of the pivot before this one.
-    previous: Gaps,
     /// Bytes to share of the keys.
     density: Ewma,
-    /// The last key that each peer was picked for.
-    last_keys: BTreeMap<PeerId, B256>,
 }
 
 impl Ranges {
@@ -76,31 +68,6 @@ impl Ranges {
         self.take_within(Span::ALL, size)
     }
 
-    /// The same for `peer`, in a region of its own.
-    pub(crate) fn take_for(&mut self, peer: &crate::task::Capacity, salt: B256) -> Option<(Span, usize)> {
-        let region_bytes = larkspur_store::xn("REGION", 4) << 20;
-        if peer.lane.is_none() || self.total_bytes().is_none() { return self.take(peer.bytes) }
-        let bits = (-self.share_for(region_bytes).log2()).round().clamp(0.0, 32.0) as usize;
-        let region = |key: &B256| {
-            let mask = alloy_primitives::U256::MAX >> bits;
-            let key = alloy_primitives::U256::from_be_bytes(key.0);
-            Span { first: (key & !mask).into(), last: (key | mask).into() }
-        };
-        let mut rest = Span::ALL;
-        let width = region(&B256::ZERO).share();
-        let first = self.free.spans().first()?.first;
-        loop {
-            let next = region(&within(&self.free, rest).next()?.first);
-            if (Span { first, last: next.last }).share() > width * larkspur_store::xn("WIN", 48) as f64 {
-                return self.take(peer.bytes);
-            }
-            if peer.owns(&(next.first ^ salt)) {
-                return self.take_within(next, peer.bytes);
-            }
-            rest = rest.after(&next.last)?;
-        }
-    }
-
     /// The same, of the keys within `bounds`.
     pub(super) fn take_within(&mut self, bounds: Span, size: usize) -> Option<(Span, usize)> {
         let gap = within(&self.free, bounds).next()?;
@@ -121,12 +88,7 @@ impl Ranges {
         // Most trees that fellows have begun need only a few replies, and the first shows the size.
         let is_new_tree = item.owner.is_some() && self.total_bytes().is_none();
         let share = if is_new_tree { 1.0 } else { self.share_for(size) };
-        let next = |last: &B256| Span::ALL.after(last).map(|it| it.first).filter(|it| self.free.contains(it));
-        let peer = picker.peer.peer.filter(|_| picker.peer.source == crate::crowd::Source::Server && larkspur_store::x("RUNS"));
-        let first = peer.and_then(|peer| next(self.last_keys.get(&peer)?));
-        let span = picker.span(item, pivot, &self.free, share.min(max_share), first)?;
-        self.last_keys.retain(|_, last| next(last).is_some());
-        self.last_keys.extend(peer.map(|peer| (peer, span.last)));
+        let span = picker.span(item, pivot, &self.free, share.min(max_share))?;
         Some(self.take_span(span, size))
     }
 
@@ -161,12 +123,9 @@ impl Ranges {
         wanted
     }
 
-    /// Notes that `span` has been accepted, and how many `moves` ago its pivot was left, if it is a piece.
-    pub(super) fn note_origin(&mut self, span: Span, moves: Option<usize>) {
-        if moves == Some(1) {
-            self.previous.insert(span);
-        }
-        if moves == Some(0) {
+    /// Notes that `span` has been accepted, and whether it `is_of_pivot`.
+    pub(super) fn note_origin(&mut self, span: Span, is_of_pivot: bool) {
+        if is_of_pivot {
             self.current.insert(span);
         } else {
             self.current.remove(span);
@@ -175,12 +134,7 @@ impl Ranges {
     }
 
     pub(super) fn on_pivot_moved(&mut self) {
-        self.previous = std::mem::take(&mut self.current);
-    }
-
-    /// The keys that came at the pivot, or else at the one before it.
-    pub(super) fn recent(&self, is_at_pivot: bool) -> &Gaps {
-        if is_at_pivot { &self.current } else { &self.previous }
+        self.current = Gaps::default();
     }
 
     /// The stored keys that are not known to be as at the pivot.

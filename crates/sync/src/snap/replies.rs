@@ -61,15 +61,14 @@ impl SnapSync {
     fn note_origin(&mut self, proven: &Packed, assignment: &Assignment, write: u64) {
         let pivot = assignment.pivot;
         // Only a piece has its proof kept, without which it could not be passed on.
-        let mut pivots = self.pivot.iter().chain(self.sharing.earlier());
-        let moves = pivots.position(|it| *it == pivot).filter(|_| !assignment.pieces.is_empty());
+        let is_of_pivot = self.pivot == Some(pivot) && !assignment.pieces.is_empty();
         for range in proven.ranges() {
-            self.has_unconfirmed |= self.sharing.compares() && moves != Some(0);
+            self.has_unconfirmed |= self.sharing.is_on && !is_of_pivot;
             self.sharing.on_accepted(range.tree, range.span, pivot, write);
             match range.tree {
                 // The rest are the small trees of those accounts.
-                Tree::Accounts => return self.accounts.note_origin(range.span, moves),
-                Tree::Storage(account) => self.debts.note_origin(&account, range.span, moves),
+                Tree::Accounts => return self.accounts.note_origin(range.span, is_of_pivot),
+                Tree::Storage(account) => self.debts.note_origin(&account, range.span, is_of_pivot),
             }
         }
     }

@@ -63,8 +63,6 @@ pub(super) const EARLIER_PIVOTS: usize = 2;
 pub(super) struct Sharing {
     /// Whether there are any.
     pub is_on: bool,
-    /// Whether it offers only the ranges of its last two pivots, and so compares nothing for them.
-    is_recent_only: bool,
     pub nodes: VerifiedNodes,
     /// How many passes for their sake have been cut short in a row. The first few cost the servers none of their say
     /// over the pivot, since a lone joiner would not have had them to lose.
@@ -110,7 +108,6 @@ impl Sharing {
         rng.set_stream(1);
         Self {
             is_on: false,
-            is_recent_only: false,
             nodes,
             passes_lost: 0,
             rng,
@@ -134,11 +131,6 @@ impl Sharing {
             fetching: Vec::new(),
             brought: Cells::NONE,
         }
-    }
-
-    /// Whether all that is held is compared with each pivot, so that it can be offered there.
-    pub(super) fn compares(&self) -> bool {
-        self.is_on && !self.is_recent_only
     }
 
     pub(super) fn on_moved(&mut self, from: Option<Pivot>, to: Option<Pivot>) {
@@ -278,11 +270,6 @@ impl SnapSync {
         self.sharing.is_on
     }
 
-    /// Whether fellows are offered all that it holds.
-    pub(crate) fn shares_all(&self) -> bool {
-        self.sharing.compares()
-    }
-
     /// Whether the download has gone on from an earlier pivot.
     pub(crate) fn has_advanced(&self) -> bool {
         !self.sharing.earlier.is_empty()
@@ -291,17 +278,16 @@ impl SnapSync {
     /// Whether a large tree can be asked for only at the earlier pivot, which another move would forget. If the
     /// servers have gone, nobody may be able to confirm it at the next.
     pub(super) fn needs_earlier_pivot(&self) -> bool {
-        let Some(&earlier) = self.sharing.earlier.first().filter(|_| self.sharing.compares()) else {
+        let Some(&earlier) = self.sharing.earlier.first().filter(|_| self.sharing.is_on) else {
             return false;
         };
         self.debts.large_trees().any(|tree| tree.confirmed == Some(earlier))
     }
 
     /// Notes whether there are fellows to trade with.
-    pub(crate) fn set_sharing(&mut self, is_on: bool, is_recent_only: bool) {
-        let has_compared = self.sharing.compares();
-        (self.sharing.is_on, self.sharing.is_recent_only) = (is_on, is_recent_only);
-        self.has_unconfirmed |= self.sharing.compares() && !has_compared;
+    pub(crate) fn set_sharing(&mut self, is_on: bool) {
+        self.has_unconfirmed |= is_on && !self.sharing.is_on;
+        self.sharing.is_on = is_on;
         if !is_on {
             self.sharing.dry_since = None;
             self.sharing.stranded = None;
@@ -311,8 +297,8 @@ impl SnapSync {
     /// The blocks up to the pivot, and the ranges from before them that have come since they were applied, if there
     /// are any and the next pass can begin now.
     pub(crate) fn lacked_blocks(&self) -> Option<(&[(TrustedHeader, Bytes)], &LateKeys)> {
-        let Sharing { lacked_block, rolled, late, is_recent_only, .. } = &self.sharing;
-        let first = lacked_block.filter(|_| self.heal.scope() <= is_recent_only.then_some(Scope::Debts))?;
+        let Sharing { lacked_block, rolled, late, .. } = &self.sharing;
+        let first = lacked_block.filter(|_| self.heal.scope().is_none())?;
         let lacked = &rolled[rolled.partition_point(|(header, _)| header.number < first)..];
         (!lacked.is_empty()).then_some((lacked, late))
     }
@@ -365,8 +351,8 @@ impl SnapSync {
         crowd: &Crowd,
         need: Need,
     ) -> Option<Assignment> {
-        let takes_nodes = (self.sharing.compares() || self.heal.scope() == Some(Scope::Held))
-            && (peer.source != Source::Server || self.sharing.is_turn_for_nodes(pivot, crowd));
+        let takes_nodes =
+            peer.source != Source::Server || self.sharing.is_turn_for_nodes(pivot, crowd);
         let Sharing { rng, nodes, earlier, brought, .. } = &mut self.sharing;
         let picker = &mut Picker { peer, crowd, need, brought: *brought, rng };
         let nodes_first = if takes_nodes { self.heal.pick(picker, &self.debts) } else { None };
@@ -454,7 +440,6 @@ impl SnapSync {
         if sharing.offered.is_none_or(|offered| offered >= pivot)
             || self.heal.has_compared(pivot)
             || (has_waited && self.heal.share_done() > 0.0)
-            || (sharing.is_recent_only && sharing.offers_at_pivot >= PATIENT_OFFERS)
         {
             sharing.offered = Some(pivot);
         }
@@ -469,11 +454,6 @@ impl SnapSync {
             let is_at_pivot = tree.confirmed == Some(pivot);
             let its = self.cells(Tree::Storage(tree.account), tree.ranges, is_at_pivot);
             cells.push((Part::tree(&tree.account, &tree.root), its));
-            let earlier = self.sharing.earlier.first().filter(|_| is_at_pivot && self.sharing.is_recent_only);
-            if let Some(root) = earlier.and_then(|it| self.debts.root_at(&tree.account, *it)) {
-                let its = self.cells(Tree::Storage(tree.account), tree.ranges, false);
-                cells.extend((!its.is_empty()).then(|| (Part::tree(&tree.account, &root), its)));
-            }
         }
         self.review_pass();
         let fetching = std::mem::take(&mut self.sharing.fetching);
@@ -482,17 +462,11 @@ impl SnapSync {
 
     /// The cells of `tree` that are stored whole, as they are at the pivot or else as they were before it.
     fn cells(&self, tree: Tree, ranges: &Ranges, is_at_pivot: bool) -> Cells {
-        let mut recent = Cells::ALL;
         let keys: Gaps = match is_at_pivot {
-            // The proof of a cell's last piece has the nodes above the rest of it.
-            _ if self.sharing.is_recent_only => {
-                recent = Cells::touching(ranges.recent(is_at_pivot).spans());
-                complement(ranges.open())
-            }
             true => ranges.at_pivot(self.heal.open_spans(tree, &self.debts)),
             false => ranges.uncompared(),
         };
         let unwritten = self.sharing.unwritten.iter().filter(|(_, its, _)| *its == tree);
-        recent & !Cells::touching(complement(&without(keys, unwritten.map(|(.., span)| *span))).spans())
+        !Cells::touching(complement(&without(keys, unwritten.map(|(.., span)| *span))).spans())
     }
 }

@@ -19,8 +19,7 @@ impl SnapSync {
     fn take_offered(&mut self, peer: &Capacity) -> Option<Assignment> {
         if let Some(crowd) = peer.crowd.as_deref() {
             // Nobody is offered anything after the last pass, so that can go by diffs.
-            let pivot = if self.sharing.compares() { self.heal.pivot() } else { self.pivot };
-            let is_server = pivot.is_some_and(|pivot| peer.holds(pivot));
+            let is_server = self.heal.pivot().is_some_and(|pivot| peer.holds(pivot));
             let is_hurried = self.is_hurried();
             let diffs = is_server.then(|| self.heal.take(peer, is_hurried, &self.debts)).flatten();
             return diffs.or_else(|| self.take_piece(peer, crowd));
@@ -31,15 +30,13 @@ impl SnapSync {
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
         let is_hurried = self.is_hurried();
         let heal = &mut self.heal;
-        let any = Capacity { lane: None, ..peer.clone() };
-        let is_late = self.accounts.free().is_empty() || self.debts.has_requests_before(pivot.number) || !self.debt_limit.may_request(self.debts.payable(), &self.accounts);
         let debts = &mut self.debts;
         if is_hurried && !peer.sends_diffs {
             heal.give_up_small_trees(debts);
         }
         let assignment = match self.is_heals_turn {
-            true => heal.take(peer, is_hurried, debts).or_else(|| debts.take(peer)).or_else(|| is_late.then(|| debts.take(&any)).flatten()),
-            false => debts.take(peer).or_else(|| is_late.then(|| debts.take(&any)).flatten()).or_else(|| heal.take(peer, is_hurried, debts)),
+            true => heal.take(peer, is_hurried, debts).or_else(|| debts.take(peer)),
+            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried, debts)),
         };
         if let Some(assignment) = assignment {
             self.is_heals_turn =
@@ -49,7 +46,7 @@ impl SnapSync {
         if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
             return None;
         }
-        let (span, expected) = self.accounts.take_for(peer, B256::ZERO).or_else(|| self.accounts.take(peer.bytes))?;
+        let (span, expected) = self.accounts.take(peer.bytes)?;
         Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
     }
 

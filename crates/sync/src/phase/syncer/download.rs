@@ -116,7 +116,7 @@ impl Syncer {
     pub(crate) fn next_to_read_ahead(&mut self, context: Context<'_>) -> Option<ReadAhead> {
         let first = self.roller.next_block().filter(|_| self.reads_ahead())?;
         // The page cache would not keep the pages of a block until a crowd's pivot gets there.
-        let is_early = self.snap.shares_all() || larkspur_store::x("JIT");
+        let is_early = self.snap.is_sharing() || larkspur_store::x("JIT");
         let is_ending = self.snap.is_download_ending(context.peers.total_rate() * LEAD_SECONDS);
         let last = self.snap.pivot().filter(|_| is_early && !is_ending).map_or(u64::MAX, |it| it.number);
         self.reading.take(first..=last, context.chain.blocks(), context.now)
@@ -127,12 +127,11 @@ impl Syncer {
     }
 
     /// How many blocks the disk can make up for quickly. The join ends by applying those that the pivot is behind.
-    pub(super) fn most_blocks_behind(&self) -> u64 {
+    fn most_blocks_behind(&self) -> u64 {
         if self.reads_ahead() { self.reading.blocks_in(self.roll_time) } else { u64::MAX }
     }
 
     pub(super) fn set_pivot(&mut self, pivot: Option<Pivot>, now: Duration) {
-        if pivot != self.snap.pivot() { tracing::info!("XX pivot {:?}", pivot.map(|it| it.number)); }
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }
@@ -181,7 +180,7 @@ impl Syncer {
     /// it has those after the pivot, and a peer that sits on one of them would add a second to the join.
     /// A store whose disk needs long for each block wants them throughout, to start reading before the pivot moves.
     fn last_blocks(&self, rolling: Option<&Range<u64>>, peers: &Peers) -> Option<Range<u64>> {
-        let pivot = self.snap.pivot().filter(|_| self.roller.is_on() && !self.snap.shares_all())?;
+        let pivot = self.snap.pivot().filter(|_| self.roller.is_on() && !self.snap.is_sharing())?;
         let lead_bytes = peers.total_rate() * BLOCKS_LEAD_SECONDS;
         // The blocks that a roll waits for must not share their peers with later ones.
         let is_ending = (self.snap.heal().pivot().is_some() && rolling.is_none())
@@ -263,7 +262,6 @@ impl Syncer {
             Roll::Done => None,
             Roll::Fetch(numbers) => Some(numbers),
             Roll::Apply { blocks, next_block } => {
-                tracing::info!("XX roll to {}", next_block - 1);
                 self.last_roll_write = self.backlog.next_write();
                 let next = NextBlock { number: next_block, epoch: chain.least_epoch(next_block) };
                 let write = self.snap.roll_forward(blocks, next, &self.backlog);

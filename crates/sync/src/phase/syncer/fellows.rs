@@ -25,9 +25,6 @@ impl Syncer {
     /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, the window is
     /// too short, or the last passes are being lost.
     pub(crate) fn is_better_alone(&self, peers: &Peers, now: Duration) -> bool {
-        if larkspur_store::x("ALONE") {
-            return true;
-        }
         let is_late = self.snap.are_heals_late();
         let is_window_short = self.window < LEAST_WINDOW;
         let heals_each_move = is_window_short || (!self.roller.is_on() && self.snap.has_advanced());
@@ -35,23 +32,18 @@ impl Syncer {
         if !is_late && (!heals_each_move || has_near()) {
             return false;
         }
-        let servers = servers(peers);
+        let is_server = |peer: &&Peer| {
+            !peer.is_fellow() && peer.has_delivered() && peer.holdings().roots().is_some()
+        };
+        let servers = peers.all().filter(is_server).count();
         let is_ending = is_late && !self.snap.is_downloading();
         let are_enough = || servers >= peers.credible_fellows(now).count();
         servers > 0 && (is_ending || ((is_window_short || !self.roller.is_on()) && are_enough()))
     }
 
-    fn is_larger_than_memory(&self) -> bool {
-        let account_bytes = self.snap.accounts().total_bytes().unwrap_or(0.0) as u64;
-        account_bytes.max(self.snap.stored_bytes()) > self.machine_bytes
-    }
-
     pub(crate) fn set_sharing(&mut self, is_on: bool, peers: &Peers, now: Duration) {
-        let is_recent_only = is_on && larkspur_store::x("F") && self.is_larger_than_memory()
-            && 2 * servers(peers) >= peers.credible_fellows(now).count().max(1);
-        if (self.snap.is_sharing(), self.snap.shares_all()) != (is_on, is_on && !is_recent_only) {
-            tracing::info!("XX sharing {is_on} recent {is_recent_only}");
-            self.snap.set_sharing(is_on, is_recent_only);
+        if self.snap.is_sharing() != is_on {
+            self.snap.set_sharing(is_on);
             self.reconsider_pivot();
         }
         if is_on {
@@ -142,7 +134,6 @@ impl Syncer {
         self.snap.is_sharing().then(|| Download {
             account_cells: (share * f64::from(CELLS)) as usize,
             rolls_forward: self.roller.is_on(),
-            keeps_near_head: self.is_larger_than_memory(),
             are_heals_late: self.snap.are_heals_late(),
             has_run_dry: self.follower.is_heal_stalled(now) && !self.follower.is_served(now),
         })
@@ -213,12 +204,4 @@ impl Syncer {
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
         false
     }
-}
-
-/// How many of our `peers` serve roots, and have delivered.
-fn servers(peers: &Peers) -> usize {
-    let is_server = |peer: &&Peer| {
-        !peer.is_fellow() && peer.has_delivered() && peer.holdings().roots().is_some()
-    };
-    peers.all().filter(is_server).count()
 }

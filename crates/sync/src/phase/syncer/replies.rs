@@ -183,7 +183,7 @@ impl TaskSource for Syncer {
     fn rolling_waits_for(&self, Assignment { task, pivot, .. }: &Assignment) -> bool {
         let is_old = self.snap.pivot().is_some_and(|current| pivot.number < current.number);
         self.roller.is_on()
-            && (!self.snap.is_sharing() || (larkspur_store::x("RANK") && !task.is_bulk()))
+            && !self.snap.is_sharing()
             && self.snap.free_bytes() > 0.0
             && match task {
                 Task::AccountRange(_) | Task::StorageRanges { .. } => is_old,

@@ -70,7 +70,6 @@ impl Syncer {
     }
 
     pub(crate) fn on_checkpointed(&mut self) {
-        tracing::info!("YY checkpointed");
         self.backlog.end_checkpoint();
         self.waiting_blocks.on_saved();
     }

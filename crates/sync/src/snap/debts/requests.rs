@@ -23,19 +23,15 @@ impl DebtQueue {
     /// A batch of trees that nothing has been asked of, or else the next span of one tree.
     fn take_storage(&mut self, peer: &Capacity) -> Option<Assignment> {
         let (pivot, accounts) = first_held(&self.storage.requestable, peer)?;
-        let accounts = Vec::from_iter(accounts.take(if peer.lane.is_some() { 512 } else { MAX_TREES }));
-        for first in accounts.iter().copied() {
-            if self.entries[&first].is_untouched() {
-                if !peer.owns(&first) { continue; }
-                let untouched = accounts.iter().copied().filter(|account| self.entries[account].is_untouched() && peer.owns(account));
-                let accounts = Vec::from_iter(untouched.take(self.fit(peer).0));
-                return Some(self.take_trees(&accounts, pivot, peer));
-            }
-            if let Some((span, expected)) = self.edit(first, |entry| entry.ranges.take_for(peer, first))? {
-                return Some(Assignment::new(self.task(&[first], span, pivot), pivot, expected, peer.bytes));
-            }
+        let first = accounts.clone().next()?;
+        if self.entries[&first].is_untouched() {
+            let untouched = accounts.filter(|account| self.entries[account].is_untouched());
+            let accounts = Vec::from_iter(untouched.take(self.fit(peer).0));
+            return Some(self.take_trees(&accounts, pivot, peer));
         }
-        None
+        drop(accounts);
+        let (span, expected) = self.edit(first, |entry| entry.ranges.take(peer.bytes))??;
+        Some(Assignment::new(self.task(&[first], span, pivot), pivot, expected, peer.bytes))
     }
 
     /// Code or storage that is confirmed at `pivot`, as `picker` chooses.
