@@ -37,7 +37,7 @@ pub(crate) struct ClientCalls<'a> {
 }
 
 impl ClientCalls<'_> {
-    fn source(&self) -> &RootSource {
+    pub(super) fn source(&self) -> &RootSource {
         let sources = &self.shared.sources;
         self.standby.map_or_else(|| sources.in_use(), |place| sources.at(place))
     }

@@ -6,6 +6,7 @@
 mod clients;
 mod forks;
 mod metrics;
+mod probe;
 mod refusals;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use ureq::http::Uri;
 pub(crate) use self::clients::{ClientCalls, SharedSources};
 pub use self::forks::Forks;
 pub(crate) use self::metrics::CALLS;
+pub(crate) use self::probe::is_refusal;
 use self::refusals::refusal;
 use crate::{CallError, RpcClient};
 
@@ -48,6 +50,7 @@ impl RootSources {
             client: RpcClient::new(url),
             is_reserved: false.into(),
             has_trouble: false.into(),
+            runs_probes: false.into(),
         };
         let sources: Arc<[_]> = urls.into_iter().map(source).collect();
         (!sources.is_empty()).then(|| Self { sources, in_use: Arc::new(Mutex::new(Ok(0))) })
@@ -93,6 +96,12 @@ impl RootSources {
         }
         source.call_for("clients", method, params).map_err(|failure| match failure {
             CallError::Unreachable(ureq::Error::StatusCode(429)) => SourceError::Paused,
+            // That is how a proxy with a list of allowed methods refuses one.
+            CallError::Unreachable(ureq::Error::StatusCode(400 | 403..=405))
+                if method == "eth_call" =>
+            {
+                SourceError::Refused(method, None)
+            }
             failure => source.explain(failure),
         })
     }
@@ -113,6 +122,8 @@ pub(crate) struct RootSource {
     is_reserved: AtomicBool,
     /// Whether the follower finds anything wrong with it.
     pub has_trouble: AtomicBool,
+    /// Whether it has run the probe at any block. A refusal then does not mean that it runs no calls.
+    runs_probes: AtomicBool,
 }
 
 impl RootSource {

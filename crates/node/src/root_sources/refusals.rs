@@ -85,6 +85,10 @@ pub(super) fn refusal(method: &'static str, code: Option<i64>, message: &str) ->
     if method == "eth_getLogs" && LATE_WORDS.iter().any(|it| message.contains(it)) {
         return SourceError::LacksLogs;
     }
+    // A Larkspur node gives this under a code that otherwise means that it lacks the method.
+    if method == "eth_call" && message.contains("evm has other rules") {
+        return SourceError::Objects { code: -32004, words: "its own source has another EVM" };
+    }
     if MAY_BE_OBJECTED_TO.contains(&method)
         && let Some(words) = objection(&message)
         && let Some(code) = code.and_then(|code| code.try_into().ok())

@@ -69,7 +69,7 @@ enum Need {
     /// A block that is about to come.
     Block(BlockId),
     /// The root source's result of the probe for these rules, at the block with this hash.
-    Probe(B256, larkspur_evm::Rules),
+    Probe(B256),
 }
 
 pub(super) struct Batch {
@@ -271,7 +271,7 @@ impl Batch {
             Ok(Answer::PassedOn(question)) => return Some(Need::Source(question, Vec::new())),
             Ok(Answer::Known(json)) => self.finish_call(Ok(json)),
             Ok(Answer::NotYet { .. }) => self.finish_call(Ok("null".into())),
-            Err(Error::Unprobed(block, rules)) => return Some(Need::Probe(block, rules)),
+            Err(Error::Unprobed(block)) => return Some(Need::Probe(block)),
             Err(Error::LargeCall(spent)) => self.spent_as_small_call = Some(spent),
             Err(error) => self.finish_call(Err(error)),
         }
@@ -307,10 +307,10 @@ impl Batch {
                 }
             }
             Need::Block(block) => self.wait_for(block).await,
-            Need::Probe(block, rules) => {
-                let ask = super::evm::ask_sources(&self.rpc, &self.caller, block, rules);
+            Need::Probe(block) => {
+                let ask = self.rpc.evm.wait_for_comparison(block, &self.caller);
                 match tokio::time::timeout_at(self.deadline.into(), ask).await {
-                    Ok(Ok(probed)) => self.tags.probed = Some(probed),
+                    Ok(Ok(())) => self.tags.probed = Some(block),
                     Ok(Err(error)) => self.finish_call(Err(error)),
                     Err(_) => self.finish_call(Err(SourceError::OutOfTime.into())),
                 }

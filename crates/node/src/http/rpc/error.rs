@@ -63,9 +63,14 @@ pub(in crate::http) enum Error {
     /// It is no small call, as running it for so long has shown. No client sees this: the call is run again.
     #[error("the call needs a thread for large calls")]
     LargeCall(Duration),
-    /// No client sees this either: the call is run again once the root source has run the probe for these rules.
+    /// No client sees this either: the call is run again once that comparison has been made.
     #[error("the rules of block {0} have not been compared with the root source's")]
-    Unprobed(alloy_primitives::B256, larkspur_evm::Rules),
+    Unprobed(alloy_primitives::B256),
+    #[error(
+        "the node could not compare its EVM with the root source's at this block, and so runs no call there: {0}. \
+         Ask again. --evm-fork runs calls without the comparison"
+    )]
+    Uncompared(String),
     #[error("the EVM failed, which is a bug: {0}")]
     EvmPanicked(String),
     #[error(
@@ -131,7 +136,9 @@ impl Error {
             Self::Proposal(_) | Self::UnknownProposal => "refused",
             Self::NoProposals => "unsupported",
             Self::Submit(SubmitError::Undecided(_) | SubmitError::Unchecked(_)) => "failed",
-            Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
+            Self::Store(_) | Self::RootSource(_) | Self::Uncompared(_) | Self::Interrupted => {
+                "failed"
+            }
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
         }
     }
@@ -220,6 +227,7 @@ impl From<Error> for ErrorObjectOwned {
             | Error::EvmPanicked(_)
             | Error::LargeCall(_)
             | Error::Unprobed(..)
+            | Error::Uncompared(_)
             | Error::Interrupted => INTERNAL_ERROR_CODE,
             Error::NoMethod(_) | Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => {
                 METHOD_NOT_FOUND_CODE

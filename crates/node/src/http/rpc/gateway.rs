@@ -1,14 +1,14 @@
 //! Running the gateway's proofs for a client. The gateway has the logic, and this file its threads and sockets.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::TrustedHeader;
+use larkspur_evm::Rules;
 use larkspur_evm::eip2935::{HISTORY_SERVE_WINDOW, HISTORY_STORAGE_ADDRESS, HISTORY_STORAGE_CODE};
-use larkspur_gateway::Upstream;
 use larkspur_gateway::answers::{AnswerError, Answers, Chain, Known, SoFar};
+use larkspur_gateway::{SourceError, Upstream};
 use larkspur_store::View;
 use larkspur_wire::Host;
 
@@ -148,13 +148,14 @@ impl Gateway {
         self.calls(client, None).map(|calls| work(&calls))
     }
 
-    /// The sources at which the follower has met no trouble, first the one in use. They are for what all clients need.
-    pub(super) fn working_sources(&self) -> Vec<ClientCalls<'_>> {
-        let Some(calls) = self.calls(None, None) else { return Vec::new() };
-        let sources = &calls.shared.sources;
-        let places = sources.place_in_use().into_iter().chain(sources.standbys());
-        let working = places.filter(|place| !sources.at(*place).has_trouble.load(SeqCst));
-        working.map(|place| ClientCalls { standby: Some(place), ..calls }).collect()
+    /// See [`ClientCalls::probe`]. It waits for the sources.
+    pub(super) fn probe(
+        &self,
+        block: B256,
+        rules: Rules,
+        client: Option<Host>,
+    ) -> Result<Option<Bytes>, SourceError> {
+        self.calls(client, None).map_or(Ok(None), |calls| calls.probe(block, rules))
     }
 
     fn calls(&self, client: Option<Host>, deadline: Option<Instant>) -> Option<ClientCalls<'_>> {

@@ -159,7 +159,12 @@ pub(super) struct Methods(HashMap<&'static str, Bound>);
 
 impl Methods {
     /// A pinned state has no `site`.
-    pub(super) fn new(hot: &Arc<Hot>, heads: &Arc<Heads>, site: Option<&Arc<Site>>) -> Self {
+    pub(super) fn new(
+        hot: &Arc<Hot>,
+        evm: &Arc<Evm>,
+        heads: &Arc<Heads>,
+        site: Option<&Arc<Site>>,
+    ) -> Self {
         let source = &hot.source;
         let mut methods = Self(HashMap::new());
         methods.bind(STATE_METHODS, source);
@@ -167,7 +172,7 @@ impl Methods {
         methods.bind(HOT_METHODS, hot);
         methods.bind(CHAIN_METHODS, source);
         methods.bind([SEND], source);
-        methods.bind(EVM_METHODS, &Arc::new(Evm::new(hot.clone())));
+        methods.bind(EVM_METHODS, evm);
         methods.bind(FILTER_METHODS, &Arc::new(Filters::new(heads.clone())));
         let not_a_node = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
             (name, Waits::No, |_, _| Err(Error::NotANode))

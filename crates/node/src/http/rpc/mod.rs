@@ -45,6 +45,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 
 use self::batch::Batch;
 pub(super) use self::error::Error;
+use self::evm::Evm;
 pub(crate) use self::evm::is_evm_thread;
 pub(super) use self::gateway::{Gateway, recorded_hash};
 use self::heads::Heads;
@@ -82,7 +83,7 @@ pub(super) struct Rpc {
     heads: Arc<Heads>,
     news: News,
     fetched: Fetched,
-    probes: recent::Recent<alloy_primitives::B256, evm::Outcome>,
+    evm: Arc<Evm>,
     read_threads: Arc<Workers>,
     small_call_threads: Arc<Workers>,
     large_call_threads: Arc<Workers>,
@@ -94,7 +95,9 @@ impl Rpc {
     /// All the methods of a node.
     pub(super) fn of_node(site: Arc<Site>, streams: &Arc<Streams>, metrics: RpcMetrics) -> Self {
         site.node.note_heads_in(streams.log.clone());
-        Self::new(Arc::new(NodeState::of(&site)), Some(&site), streams, metrics)
+        let this = Self::new(Arc::new(NodeState::of(&site)), Some(&site), streams, metrics);
+        this.evm.keep_comparing();
+        this
     }
 
     /// The methods of a pinned state, which has no node behind it.
@@ -111,7 +114,9 @@ impl Rpc {
         let heads = Arc::new(Heads::new(source.clone(), streams));
         let memory_bytes = site.map_or(u64::MAX, |site| site.memory_bytes);
         let hot_bytes = (memory_bytes / HOT_DIVISOR).min(MAX_HOT_BYTES);
-        let methods = Methods::new(&Arc::new(Hot::new(source.clone(), hot_bytes)), &heads, site);
+        let hot = Arc::new(Hot::new(source.clone(), hot_bytes));
+        let evm = Arc::new(Evm::new(hot.clone()));
+        let methods = Methods::new(&hot, &evm, &heads, site);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             source,
@@ -119,7 +124,7 @@ impl Rpc {
             heads,
             news: News::default(),
             fetched: Fetched::default(),
-            probes: recent::Recent::default(),
+            evm,
             read_threads: Workers::new(READ_THREADS, cores),
             submit_threads: Workers::new(READ_THREADS, cores),
             small_call_threads: Workers::new(evm::SMALL_CALL_THREADS, cores),

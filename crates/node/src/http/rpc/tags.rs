@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use larkspur_gateway::{BlockRef, Tag};
 
 use super::answer::{Question, pass_on};
@@ -17,8 +18,8 @@ use crate::http::listener::{AnswerSize, Caller};
 pub(super) struct Tags {
     safe: Option<BlockId>,
     finalized: Option<BlockId>,
-    /// This is only for the call that is being run.
-    pub probed: Option<super::evm::Probed>,
+    /// The block for whose comparison the call that is being run has waited.
+    pub probed: Option<B256>,
 }
 
 impl Tags {

@@ -1,6 +1,7 @@
 //! A root source that is slow, refuses, skips blocks or is on another chain.
 
 mod batches;
+mod comparison;
 mod forks;
 mod forwarding;
 mod heads;

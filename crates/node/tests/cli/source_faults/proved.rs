@@ -570,65 +570,6 @@ fn one_client_cannot_spend_more_of_the_sources_quota_than_the_stated_rate() {
     assert!(metrics.contains(&format!("{series} {}\n", spent.load(SeqCst))), "{metrics}");
 }
 
-/// A node at block 2 whose list of forks is wrong. Its block 1 is dated a second earlier.
-fn under_wrong_rules() -> Proved {
-    let mut proved = Proved::start(1, "");
-    let list = "[[forks]]\nname = 'cancun'\ntime = 0";
-    proved.it.place.write("network.toml", &format!("{NETWORK}{list}"));
-    proved.it = proved.it.restart();
-    proved.chain.lock().template.timestamp += 1;
-    proved.mine(&[]);
-    proved
-}
-
-fn other_result_of_the_probe() -> Value {
-    json!({ "result": format!("0x{:064x}{:064x}", 0x6c61_726b, 1) })
-}
-
-fn call_at(proved: &Proved, block: &str) -> Value {
-    proved.it.node.call("eth_call", json!([{ "data": "0x00" }, block]))
-}
-
-#[test]
-fn a_probe_that_fails_is_tried_again_and_its_verdict_outlasts_a_restart() {
-    let mut proved = under_wrong_rules();
-    let probes = AtomicUsize::new(0);
-    proved.serve(move |method, _, reply| {
-        if method == "eth_call" {
-            // The first call's three attempts fail, and so does one of the next.
-            let has_failed_enough = probes.fetch_add(1, SeqCst) > 3;
-            *reply = if has_failed_enough {
-                other_result_of_the_probe()
-            } else {
-                json!({ "status": 503 })
-            };
-        }
-    });
-    proved
-        .it
-        .node
-        .wait_until("the refusal", |_| call_at(&proved, "0x2")["error"]["code"] == -32004);
-    proved.serve(|_, _, _| {});
-    proved.mine(&[]);
-    proved.it = proved.it.restart();
-    assert_eq!(call_at(&proved, "0x3")["error"]["code"], -32004);
-}
-
-#[test]
-#[should_panic = "the call has run under the listed rules"]
-fn known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls() {
-    let proved = under_wrong_rules();
-    let unprobed = call_at(&proved, "0x1");
-    proved.serve(|method, _, reply| {
-        if method == "eth_call" {
-            *reply = other_result_of_the_probe();
-        }
-    });
-    assert_eq!(call_at(&proved, "0x2")["error"]["code"], -32004);
-    assert!(unprobed["error"]["code"] == -32004 || unprobed["result"] == "0x", "{unprobed}");
-    assert_eq!(unprobed["error"]["code"], -32004, "the call has run under the listed rules");
-}
-
 #[test]
 fn a_pinned_backup_runs_calls_under_the_fork_that_was_chosen_for_its_node() {
     let proved = Proved::start(1, "--evm-fork osaka");

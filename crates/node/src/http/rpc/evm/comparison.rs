@@ -1,160 +1,209 @@
 //! Checking a block's rules against the root source's EVM, before any call runs there.
 //!
-//! The source runs the [probe](larkspur_evm::probe) at the block's hash. Only a backend that has the block can answer, so a
-//! late backend cannot confirm the rules of an earlier fork. The source can stop calls in this way, but changes no result.
-//! A call waits for the source on no thread of the EVM, and is then run again.
+//! Both sides run the [probe](larkspur_evm::probe) at the block. The source can stop calls in this way, but changes no result.
+//! Each comparison has a thread of its own and belongs to no caller. A call waits for it on no thread of the EVM, and is then
+//! run again. If the comparison fails, so does the call.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Request, Rules, is_probes_result, probe};
-use larkspur_gateway::{NoRules, SourceError, Upstream};
+use larkspur_evm::{Call, Request, Rules, probe};
+use larkspur_gateway::NoRules;
+use larkspur_wire::Host;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use serde_json::json;
+use tokio::sync::watch;
+use tracing::warn;
 
-use crate::Forks;
-use crate::http::listener::{AnswerSize, Caller};
-use crate::http::rpc::Rpc;
-use crate::http::rpc::answer::{Question, ask_on_thread, pass_on};
+use super::pool::{catch_panic, mark_as_evm_thread};
+use super::state::HeldState;
+use super::{Evm, TIMEOUT};
+use crate::http::listener::{Caller, Turn, Turns};
 use crate::http::rpc::error::Error;
-use crate::http::rpc::gateway::Gateway;
 use crate::http::rpc::params::BlockId;
-use crate::root_sources::ClientCalls;
+use crate::root_sources::is_refusal;
 
-/// Twice a default window.
-const KEPT_BLOCKS: usize = 256;
+/// More than any usual window has.
+const KEPT_BLOCKS: usize = 4_096;
 
-/// A balancer may give the call to a backend that lacks the block.
-const ATTEMPTS: usize = 3;
+/// How many blocks before the latest are compared at once.
+const OLDER_AT_ONCE: usize = 16;
 
-/// A longer pause of the source counts as a failure. Other calls wait no longer for one.
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A source that fails sooner than this after a new block may leave that block uncompared.
+const HEAD_POLL: Duration = Duration::from_millis(50);
 
-/// After a failure the sources are not asked about that block for so long, or each call would cost some of their quota.
-const REST: Duration = Duration::from_secs(5);
-
-/// What the sources have made of the probe at one block.
-#[derive(Clone, Copy)]
-pub(in crate::http) struct Probed {
-    pub block: B256,
-    outcome: Outcome,
-}
-
-#[derive(Clone, Copy)]
-pub(in crate::http) enum Outcome {
-    /// The hash of the result.
-    Ran(B256),
-    NotOffered,
-    Failed,
-}
+/// It ends with the reason why there is no verdict, if there is none.
+type Comparison = watch::Receiver<Option<Result<(), String>>>;
 
 #[derive(Clone, Copy)]
 enum Verdict {
     Agrees(bool),
-    /// The sources are asked again from this moment on, if ever.
-    Unknown(Option<Instant>),
+    /// The source runs no probes, or lacks the state of so old a block. So the last comparison stands.
+    NotOffered,
 }
 
-/// The verdict at each recent block.
-pub(super) struct Comparisons(Cache<B256, Verdict>);
+pub(super) struct Comparisons {
+    /// The verdict at each recent block, and the rules that it is about.
+    verdicts: Cache<B256, (Rules, Verdict)>,
+    running: Mutex<HashMap<B256, Comparison>>,
+    /// The last block whose comparison was begun while it was the latest.
+    last_head: Mutex<B256>,
+    /// The highest number at which both sides have run the probe.
+    highest: AtomicU64,
+    turns: Turns,
+}
 
 impl Comparisons {
     pub(super) fn new() -> Self {
-        Self(Cache::new(KEPT_BLOCKS))
+        Self {
+            verdicts: Cache::new(KEPT_BLOCKS),
+            running: Mutex::default(),
+            last_head: Mutex::default(),
+            highest: AtomicU64::new(0),
+            turns: Turns::with_count(OLDER_AT_ONCE),
+        }
     }
 
-    /// Fails if the chain has other rules at `header` than these, or if the call has yet to have the block `probed`.
-    /// `run` gives this node's result of a call there.
+    fn verdict(&self, block: B256, rules: Rules) -> Option<Verdict> {
+        self.verdicts.get(&block).filter(|(about, _)| *about == rules).map(|(_, verdict)| verdict)
+    }
+}
+
+impl Evm {
+    /// Fails if the chain has other rules at `header` than these, or if the call must first [wait](Self::wait_for_comparison).
     pub(super) fn ensure_source_agrees(
         &self,
-        (gateway, forks): (&Gateway, &Forks),
         header: &TrustedHeader,
         rules: Rules,
-        probed: Option<Probed>,
-        run: impl FnOnce(Request) -> Result<Bytes, Error>,
     ) -> Result<(), Error> {
-        let (hash, time) = (header.hash(), header.timestamp_ms / 1_000);
-        let is_due =
-            |it: &Verdict| matches!(it, Verdict::Unknown(Some(at)) if *at <= Instant::now());
-        let verdict = match (self.0.get(&hash).filter(|it| !is_due(it)), probed) {
-            (Some(verdict), _) => verdict,
-            (None, Some(probed)) if probed.block == hash => {
-                let verdict = match probed.outcome {
-                    Outcome::Ran(theirs) => {
-                        let ours =
-                            run(Request { transaction: probe(rules), ..Request::default() })?;
-                        let agrees = theirs == keccak256(ours);
-                        forks.note_comparison(time, agrees);
-                        Verdict::Agrees(agrees)
-                    }
-                    Outcome::NotOffered => Verdict::Unknown(None),
-                    Outcome::Failed => Verdict::Unknown(Some(Instant::now() + REST)),
-                };
-                self.0.insert(hash, verdict);
-                verdict
+        let agrees = match self.comparisons.verdict(header.hash(), rules) {
+            Some(Verdict::Agrees(agrees)) => agrees,
+            None if self.hot.source.gateway().has_source() => {
+                return Err(Error::Unprobed(header.hash()));
             }
-            (None, _) if gateway.working_sources().is_empty() => Verdict::Unknown(None),
-            (None, _) => return Err(Error::Unprobed(hash, rules)),
-        };
-        let agrees = match verdict {
-            Verdict::Agrees(agrees) => agrees,
-            Verdict::Unknown(_) => !forks.list.lock().has_other_evm_at(time),
+            _ => !self.forks.list.lock().has_other_evm_at(header.timestamp_ms / 1_000),
         };
         if agrees { Ok(()) } else { Err(Error::NoRules(NoRules::OtherEvm(header.number))) }
     }
-}
 
-/// Has the sources run the probe for these `rules` at `block`. That is done once for all clients at the latest block. At any
-/// other, it takes of the client's share.
-pub(in crate::http::rpc) async fn ask_sources(
-    rpc: &Arc<Rpc>,
-    caller: &Caller,
-    block: B256,
-    rules: Rules,
-) -> Result<Probed, Error> {
-    let is_latest = rpc.source.open(BlockId::Latest).is_ok_and(|(head, _)| head.hash() == block);
-    let client = (!is_latest).then_some(caller.client);
-    let gateway = rpc.source.gateway().clone();
-    let ask = move || {
-        let sources = gateway.working_sources();
-        let mut all = if sources.is_empty() { Outcome::Failed } else { Outcome::NotOffered };
-        for source in sources {
-            match outcome_at(&ClientCalls { client, ..source }, block, rules)? {
-                ran @ Outcome::Ran(_) => return Ok(ran),
-                Outcome::NotOffered => {}
-                Outcome::Failed => all = Outcome::Failed,
+    /// Returns when a call at `block` is worth running again.
+    pub(in crate::http::rpc) async fn wait_for_comparison(
+        self: &Arc<Self>,
+        block: B256,
+        caller: &Caller,
+    ) -> Result<(), Error> {
+        caller.end_turn();
+        let running = self.comparisons.running.lock().get(&block).cloned();
+        let mut comparison = match running {
+            Some(comparison) => comparison,
+            None if self.latest() == Some(block) => self.begin_comparison(block, None),
+            None => {
+                let turn = self.comparisons.turns.take(caller.client).await;
+                self.begin_comparison(block, Some(turn))
             }
-        }
-        Ok(all)
-    };
-    if !is_latest {
-        let outcome = pass_on(Question::new(AnswerSize::Small, ask), caller).await?;
-        return Ok(Probed { block, outcome });
-    }
-    caller.end_turn();
-    let is_final = |it: &Outcome| !matches!(it, Outcome::Failed);
-    let make = async |turn| ask_on_thread(ask, turn).await.ok().filter(is_final);
-    let outcome = rpc.probes.get(block, caller.take_source_turn(AnswerSize::Small), make).await;
-    Ok(Probed { block, outcome: outcome.map_or(Outcome::Failed, |it| *it) })
-}
-
-fn outcome_at(source: &ClientCalls, block: B256, rules: Rules) -> Result<Outcome, SourceError> {
-    for _ in 0..ATTEMPTS {
-        match (source as &dyn Upstream)
-            .ask::<Bytes>("eth_call", json!([probe(rules), { "blockHash": block }]))
-        {
-            Ok(result) if is_probes_result(&result) => {
-                return Ok(Outcome::Ran(keccak256(result)));
+        };
+        let outcome = comparison.wait_for(Option::is_some).await.map_err(|_| Error::Interrupted)?;
+        match outcome.clone() {
+            // After a reorganisation the call has another block, or a better error.
+            Some(Err(why)) if self.hot.open(BlockId::Hash(block)).is_ok() => {
+                Err(Error::Uncompared(why))
             }
-            Ok(_) | Err(SourceError::NoMethod(..)) => return Ok(Outcome::NotOffered),
-            Err(SourceError::OverShare) => return Err(SourceError::OverShare),
-            Err(SourceError::TimedOut(_)) => break,
-            Err(_) if source.pause_left() > LONGEST_PAUSE => break,
-            Err(_) => thread::sleep(source.pause_left()),
+            _ => Ok(()),
         }
     }
-    Ok(Outcome::Failed)
+
+    /// Compares each block as it becomes the latest, until this is dropped. So calls go on while the source is down, and
+    /// a backup has the verdict.
+    pub(in crate::http::rpc) fn keep_comparing(self: &Arc<Self>) {
+        if !self.hot.source.gateway().has_source() || self.hot.source.evm_fork().is_some() {
+            return;
+        }
+        let weak = Arc::downgrade(self);
+        let compare_heads = move || {
+            while let Some(this) = Weak::upgrade(&weak) {
+                if let Some(block) = this.latest()
+                    && block != *this.comparisons.last_head.lock()
+                {
+                    this.begin_comparison(block, None);
+                }
+                drop(this);
+                thread::sleep(HEAD_POLL);
+            }
+        };
+        if let Err(error) = thread::Builder::new().name("new-blocks".into()).spawn(compare_heads) {
+            warn!("only calls will have the EVM compared with the root source's: {error}");
+        }
+    }
+
+    fn latest(&self) -> Option<B256> {
+        let (head, _) = self.hot.source.open(BlockId::Latest).ok()?;
+        head.is_from_root_source().then(|| head.hash())
+    }
+
+    /// Joins the comparison at `block`, or begins one. Any block but the latest needs a `turn`.
+    fn begin_comparison(self: &Arc<Self>, block: B256, turn: Option<Turn>) -> Comparison {
+        let is_new_head = turn.is_none()
+            && std::mem::replace(&mut *self.comparisons.last_head.lock(), block) != block;
+        let mut running = self.comparisons.running.lock();
+        if let Some(comparison) = running.get(&block) {
+            return comparison.clone();
+        }
+        let (sender, comparison) = watch::channel(None);
+        let this = self.clone();
+        let compare = move || {
+            mark_as_evm_thread();
+            let outcome = catch_panic(|| this.compare(block, is_new_head));
+            if let Err(Error::Store(error)) = &outcome {
+                this.hot.source.read_failed(error);
+            }
+            this.comparisons.running.lock().remove(&block);
+            drop(turn);
+            sender.send_replace(Some(outcome.map_err(|error| match error {
+                Error::RootSource(failure) => format!("the source {failure}"),
+                error => error.to_string(),
+            })));
+        };
+        if thread::Builder::new().name("comparison".into()).spawn(compare).is_ok() {
+            running.insert(block, comparison.clone());
+        }
+        comparison
+    }
+
+    /// Leaves a verdict for `block`, or fails. The first attempt at a new head is a part of following. All others together
+    /// have the share of one client in the source's rate.
+    fn compare(&self, block: B256, is_new_head: bool) -> Result<(), Error> {
+        let (source, comparisons) = (&*self.hot.source, &self.comparisons);
+        let trusted = self.hot.open(BlockId::Hash(block))?.header;
+        let (header, rules) = &*self.block(&trusted, None)?;
+        if comparisons.verdict(block, *rules).is_some() {
+            return Ok(());
+        }
+        let client = Host::of(Ipv4Addr::UNSPECIFIED.into());
+        let theirs = source.gateway().probe(block, *rules, (!is_new_head).then_some(client));
+        let is_past = source.is_pinned() || trusted.number < comparisons.highest.load(SeqCst);
+        let verdict = match theirs {
+            Ok(Some(theirs)) => {
+                let deadline = Instant::now() + TIMEOUT;
+                let state = self.hot.open(BlockId::Hash(block))?;
+                let state = HeldState::new(source, state, deadline, client, false);
+                let request = Request { transaction: probe(*rules), ..Request::default() };
+                let call = Call::new(request, state, header, source.network(), *rules, deadline)?;
+                let agrees = theirs == call.output()?;
+                self.forks.note_comparison(header.timestamp, agrees);
+                comparisons.highest.fetch_max(trusted.number, SeqCst);
+                Verdict::Agrees(agrees)
+            }
+            Ok(None) => Verdict::NotOffered,
+            Err(failure) if is_past && is_refusal(&failure) => Verdict::NotOffered,
+            Err(failure) => return Err(failure.into()),
+        };
+        comparisons.verdicts.insert(block, (*rules, verdict));
+        Ok(())
+    }
 }

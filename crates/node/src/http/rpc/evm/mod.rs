@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use self::comparison::Comparisons;
-pub(super) use self::comparison::{Outcome, Probed, ask_sources};
 pub(crate) use self::pool::is_evm_thread;
 pub(super) use self::pool::{SMALL_CALL_THREADS, threads};
 use self::state::HeldState;
@@ -85,10 +84,8 @@ impl Evm {
         let transaction = transaction.ok_or(Error::Params("the transaction is missing".into()))?;
         let block = match (params.block()?, params.tags.probed) {
             // A fast chain could otherwise have another latest block after each probe.
-            (BlockId::Latest, Some(probed))
-                if self.hot.open(BlockId::Hash(probed.block)).is_ok() =>
-            {
-                BlockId::Hash(probed.block)
+            (BlockId::Latest, Some(probed)) if self.hot.open(BlockId::Hash(probed)).is_ok() => {
+                BlockId::Hash(probed)
             }
             (block, _) => block,
         };
@@ -101,14 +98,7 @@ impl Evm {
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         if state.header.is_from_root_source() && source.evm_fork().is_none() {
-            let run = |probe| {
-                let deadline = Instant::now() + TIMEOUT;
-                let state = self.hot.open(BlockId::Hash(state.header.hash()))?;
-                let state = HeldState::new(source, state, deadline, params.client, false);
-                Ok(Call::new(probe, state, header, source.network(), *rules, deadline)?.output()?)
-            };
-            let (sources, probed) = ((source.gateway(), &self.forks), params.tags.probed);
-            self.comparisons.ensure_source_agrees(sources, &state.header, *rules, probed, run)?;
+            self.ensure_source_agrees(&state.header, *rules)?;
         }
         let start = Instant::now();
         let deadline =

@@ -31,8 +31,13 @@ thread_local! {
 pub(in crate::http::rpc) const SMALL_CALL_THREADS: Kind =
     Kind { name: "evm-small", threads: 16, on_start };
 
-fn on_start() {
+/// Makes a panic on this thread one for [`catch_panic`], where it would otherwise end the process.
+pub(super) fn mark_as_evm_thread() {
     IS_EVM_THREAD.set(true);
+}
+
+fn on_start() {
+    mark_as_evm_thread();
     take_usual_slices();
     rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS).ok();
 }
