@@ -219,3 +219,55 @@ func TestAForkThatNoListOrSourceDescribesStopsCalls(tt *testing.T) {
 		t.Error("under the earlier fork:", answer)
 	}
 }
+
+func TestCallsAtTheLatestBlockGoOnWhileTheSourceIsDown(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	var isDown atomic.Bool
+	config := t.followerOf(chain, t.sourceWith(chain, func(call string, w http.ResponseWriter) string {
+		if isDown.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return ""
+		}
+		// Only the probe names a sender.
+		if strings.Contains(call, `"from":`) {
+			isDown.Store(true)
+		}
+		return call
+	}))
+	config.Network = t.fileFromSource(chain)
+	node := t.startNode(config)
+	t.await(node, func(status larkspur.Status) bool { return isDown.Load() && larkspur.SyncedAt(head.Root)(status) })
+	identity := fields{"to": common.Address{19: 4}, "data": "0x1234"}
+	t.equal("the call's result", t.callOn(node.RPC, "eth_call", identity).Result, "0x1234")
+}
+
+func TestANodeThatHasMissedManyBlocksComesBackWithoutFetchingTheirHeaders(tt *testing.T) {
+	t := begin(tt)
+	// Of the two forms of the node's call, only one has a block override.
+	for _, allowsOverride := range []bool{false, true} {
+		chain := t.startGeth(littleState)
+		head := t.mine(chain, 3)
+		var headers atomic.Int64
+		config := t.followerOf(chain, t.sourceWith(chain, func(call string, w http.ResponseWriter) string {
+			if strings.Contains(call, `"data":"0x67`) && strings.Contains(call, `"number"`) != allowsOverride {
+				io.WriteString(w, `{"id":1,"error":{"code":-32602,"message":"invalid params"}}`)
+				return ""
+			}
+			if strings.Contains(call, "eth_getBlockBy") && !strings.Contains(call, "latest") {
+				headers.Add(1)
+			}
+			return call
+		}))
+		node := t.startNode(config)
+		t.await(node, larkspur.SyncedAt(head.Root))
+		node.Stop()
+		head = t.mine(chain, 300)
+		headers.Store(0)
+		t.await(t.startNode(config), larkspur.SyncedAt(head.Root))
+		if headers.Load() > 20 {
+			t.Errorf("with allowsOverride %v, it has fetched %d headers", allowsOverride, headers.Load())
+		}
+	}
+}

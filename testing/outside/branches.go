@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,6 +88,11 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		json.NewEncoder(w).Encode(s.chainIDAt(call.ID, call.Params[1].(map[string]any)["blockHash"]))
 		return
 	}
+	// This source looks up no old hashes, so the node must walk.
+	if call.Method == "eth_call" && callForAncestor.MatchString(fmt.Sprint(call.Params[0])) {
+		json.NewEncoder(w).Encode(s.chainIDAt(call.ID, call.Params[1].(map[string]any)["blockHash"]))
+		return
+	}
 	wanted := fmt.Sprint(append(call.Params, "")[0])
 	blocks := s.tell(wanted == "latest").all()
 	if s.isAtFirst.Load() {
@@ -123,6 +129,10 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // The node's own call, whose code returns CHAINID and reads no state.
 const callForChainID = "map[data:0x4660005260206000f3]"
+
+// The node's other call, whose code returns CHAINID and the hash of an old block, and reads no other state.
+var callForAncestor = regexp.MustCompile(`^map\[data:0x67[0-9a-f]{16}466000528040602052606052602060406020606073` +
+	`0000f90827f1c53a10cb7a02335b1753200029355afa60606000f3]$`)
 
 // chainIDAt is the reply to that call at the block with the hash `at`.
 func (s *source) chainIDAt(id, at any) map[string]any {

@@ -4,12 +4,13 @@
 //!
 //! 1. Our head is left only for a newer one, by date and then by number. No late or abandoned head ever returns. The
 //!    one exception is a head from the future, which no client has read.
-//! 2. A new head counts once parent hashes link it to our blocks, and nothing is read meanwhile. If the source lacks
+//! 2. A new head counts once it is linked to our blocks, and nothing is read meanwhile. If the source lacks
 //!    a header on the way, the head must be shown to have our chain id.
 //! 3. The highest block that was given as `finalized` is a floor. A head that does not descend from it is refused.
 //!
 //! The [`Follower`] says which calls are due at each source, and takes their answers with the time.
 
+mod ancestor;
 mod canonical;
 mod fetch;
 mod source;
@@ -147,6 +148,7 @@ impl Follower {
                 held,
                 resumes_from,
                 given_from: None,
+                ancestor: None,
                 window: config.window,
                 genesis: config.genesis,
                 trusts_source: config.trusts_source,
@@ -183,7 +185,7 @@ impl Follower {
         let is_poll_due = source.is_poll_due();
         let (round, calls) = match &mut source.walk {
             _ if source.needs_check => (Round::Check, source.check_calls(&self.config)),
-            Some(walk) if !is_poll_due => (Round::Link, walk.calls(source.throttle.width, ours)),
+            Some(_) if !is_poll_due => source.next_link_round(&self.own, ours),
             walk => {
                 if let Some(walk) = walk {
                     walk.deep_rounds = 0;
@@ -212,6 +214,10 @@ impl Follower {
             Round::Poll => self.on_head(place, answers, now),
             Round::Check => source.on_check(answers, &config, now),
             Round::Link => source.on_blocks(answers, &config, now),
+            Round::Ancestor(block) => {
+                source.on_ancestor(answers, block, now);
+                Ok(())
+            }
         };
         let source = &mut self.sources[place];
         source.failure = outcome.err();

@@ -10,7 +10,9 @@ use serde_json::{Value, json};
 use super::fetch::{BY_NUMBER, is_newer};
 use super::throttle::Throttle;
 use super::walk::{Origin, Own, Run, Walk};
-use super::{Answer, BlockRef, Call, Canonical, FollowerConfig, LATE_POLLS, MIN_POLL_INTERVAL};
+use super::{
+    Answer, BlockRef, Call, Canonical, FollowerConfig, LATE_POLLS, MIN_POLL_INTERVAL, ancestor,
+};
 use crate::SourceError;
 
 const CHAIN_ID: &str = "eth_chainId";
@@ -36,6 +38,8 @@ pub(super) enum Round {
     /// What stands behind a URL can change without a failed call. So each head that matters is followed by this.
     Check,
     Link,
+    /// Whether the head of its walk descends from this block of ours.
+    Ancestor(BlockRef),
 }
 
 /// What a source's last head means for reads.
@@ -77,6 +81,10 @@ pub(super) struct Source {
     late_polls: u32,
     pub walk: Option<Walk>,
     pub walk_began_at: Duration,
+    /// The rounds of its walks that the call for an ancestor could have spared, since it last named our head.
+    far_rounds: u64,
+    /// When a newer head of its first failed the check of the chain id, since it last named our head.
+    pub unchecked_since: Option<Duration>,
     /// How far its last walks got, oldest first.
     pub runs: Vec<(Run, Origin)>,
     /// The block for want of which its last walk was given up.
@@ -114,6 +122,8 @@ impl Source {
             late_polls: 0,
             walk: None,
             walk_began_at: Duration::ZERO,
+            far_rounds: 0,
+            unchecked_since: None,
             runs: Vec::from_iter(run),
             lacked: None,
             claim,
@@ -204,6 +214,8 @@ impl Source {
         self.agreed = Some(BlockRef::of(head));
         self.agreed_at = Some(self.asked_at);
         self.is_suspect = self.has_strayed;
+        self.far_rounds = 0;
+        self.unchecked_since = None;
         self.late_since = None;
         self.late_polls = 0;
     }
@@ -314,9 +326,41 @@ impl Source {
                 self.stance = self.checked_stance;
                 self.complaint = None;
             }
-            Err(_) => self.drop_walk(),
+            Err(_) => {
+                if self.walk.as_ref().is_some_and(|walk| !walk.is_child) {
+                    self.unchecked_since.get_or_insert(now);
+                }
+                self.drop_walk();
+            }
         }
         checked
+    }
+
+    /// The next round of its walk. The call for an ancestor may fail for a moment or for good, and a client may know only one
+    /// of its two forms. So the forms take turns, and the walk's own rounds between two calls double.
+    pub(super) fn next_link_round(&mut self, own: &Own, ours: Option<u64>) -> (Round, Vec<Call>) {
+        let Some(walk) = &self.walk else { return (Round::Link, Vec::new()) };
+        if let Some(block) = own.block_to_ask_for(walk) {
+            self.far_rounds += 1;
+            if self.far_rounds.is_power_of_two() {
+                let is_renumbered = self.far_rounds.ilog2() % 2 == 1;
+                let call = ancestor::call(walk.run().upper, block.number, is_renumbered);
+                return (Round::Ancestor(block), vec![call]);
+            }
+        }
+        (Round::Link, walk.calls(self.throttle.width, ours))
+    }
+
+    /// A failure of this call costs nothing but time.
+    pub(super) fn on_ancestor(&mut self, mut answers: Vec<Answer>, block: BlockRef, now: Duration) {
+        if let Some(walk) = &mut self.walk
+            && let Some(answer) = answers.pop()
+            && let Some((chain_id, is_ancestor)) = ancestor::shown_in(answer, block)
+        {
+            walk.origin = Origin::Chain(chain_id);
+            walk.ancestor = is_ancestor.then_some(block);
+        }
+        self.go_on(now);
     }
 
     pub(super) fn on_blocks(

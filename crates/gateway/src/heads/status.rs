@@ -50,9 +50,10 @@ impl Follower {
 
     fn limit(&self, now: Duration) -> Option<u64> {
         let is_awaited = |source: &Source| {
-            let is_alive = |moved_at| now < moved_at + self.config.patience();
-            let walk = source.walk.as_ref().filter(|_| !source.is_suspect);
-            walk.is_some_and(|walk| !walk.is_child && is_alive(walk.moved_at))
+            let moved_at = source.walk.as_ref().filter(|it| !it.is_child).map(|it| it.moved_at);
+            let failed_at = source.unchecked_since.filter(|_| source.claim.is_some());
+            let is_alive = |since| now < since + self.config.patience();
+            !source.is_suspect && moved_at.max(failed_at).is_some_and(is_alive)
         };
         let has = |stance| self.sources.iter().any(|it| it.stance == stance);
         if self.sources.iter().any(is_awaited) {

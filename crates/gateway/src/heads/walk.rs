@@ -4,8 +4,9 @@
 //! It goes on until it meets a block of the node's own or the floor, however far that is, because the head may be of another
 //! chain: another backend may have given the chain id, and two chains may have one id.
 //!
-//! A transaction that is signed for another chain ends the walk sooner. A node without state has no block to meet, so it
-//! goes by such a transaction, or by block 0. Where block 0 can show nothing, because the file names none or the source
+//! Without a floor, [one call](super::ancestor) may spare the rest of the walk. A transaction that is signed for another chain
+//! ends the walk sooner too. A node without state has no block to meet, so it goes by block 0 if that is near, and otherwise
+//! by such a transaction. Where block 0 can show nothing, because the file names none or the source
 //! lacks it, a call at the head's hash gives the chain id instead. Only an operator's word that each source is one machine
 //! spares all that.
 
@@ -15,6 +16,7 @@ use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
 use serde_json::json;
 
+use super::ancestor::{MAX_DEPTH, RECORDED_BLOCKS};
 use super::canonical::MAX_HASHES;
 use super::fetch::{
     BY_HASH, Head, call_for_chain_id, called_chain_id, calls_down_from, chain_id_in,
@@ -37,6 +39,8 @@ pub(super) struct Own {
     pub resumes_from: Option<u64>,
     /// The number from which the node has been given the canonical chain, once it has been given any.
     pub given_from: Option<u64>,
+    /// The block that a call has shown our head to descend from, until the canonical chain is long enough to tell another.
+    pub ancestor: Option<BlockRef>,
     pub window: u64,
     pub genesis: Option<B256>,
     pub trusts_source: bool,
@@ -49,7 +53,7 @@ impl Own {
 
     fn has(&self, block: BlockRef) -> bool {
         let names = |it| BlockRef::of(it) == block || BlockRef::parent_of(it) == Some(block);
-        self.canonical.has(block) || self.held.iter().any(names)
+        self.canonical.has(block) || self.ancestor == Some(block) || self.held.iter().any(names)
     }
 
     /// The lowest and the highest number of the blocks that a head must be linked to. A node that no peer has given state
@@ -60,7 +64,33 @@ impl Own {
         if let Some((lowest, head)) = self.canonical.lowest().zip(self.canonical.head()) {
             span = (span.0.min(lowest.number), span.1.max(head.number));
         }
+        if let Some(ancestor) = self.ancestor {
+            span.0 = span.0.min(ancestor.number);
+        }
         (!self.trusts_source).then_some(span)
+    }
+
+    /// Block 0, if the network file names it and it is worth a walk from `block`.
+    fn genesis_near(&self, block: BlockRef) -> Option<BlockRef> {
+        let hash = self.genesis.filter(|_| block.number <= NEAR_GENESIS && !self.trusts_source)?;
+        Some(BlockRef { number: 0, hash })
+    }
+
+    /// The block of ours for which a call could end `walk`. It is the oldest that any client can look up, since newer ones
+    /// may have been abandoned.
+    pub(super) fn block_to_ask_for(&self, walk: &Walk) -> Option<BlockRef> {
+        if walk.is_collecting || self.trusts_source || self.canonical.floor().is_some() {
+            return None;
+        }
+        let Some(oldest) = self.held.first() else { return self.genesis_near(walk.lowest) };
+        let head = walk.head.header.number;
+        let edge = head.saturating_sub(RECORDED_BLOCKS);
+        let held = BlockRef::parent_of(oldest).unwrap_or(BlockRef::of(oldest));
+        let blocks = [Some(held), self.ancestor, self.canonical.lowest(), self.canonical.at(edge)];
+        let is_in_reach =
+            |it: &BlockRef| it.number < walk.lowest.number && head - it.number <= MAX_DEPTH;
+        let blocks = blocks.into_iter().flatten().filter(is_in_reach);
+        blocks.min_by_key(|it| (it.number < edge, it.number))
     }
 
     /// Whether a walk that has come down to `block` has passed too many of the node's blocks to be of a reorganisation.
@@ -73,11 +103,13 @@ impl Own {
     /// What becomes of a head without a floor whose walk has come down to `block` and met no block of the node's. There
     /// is no verdict while the walk may yet show more.
     fn verdict_at(&self, block: BlockRef) -> Option<Progress> {
-        let Some((lowest, highest)) = self.span() else { return Some(Progress::Linked) };
+        let has_genesis_near = self.genesis_near(block).is_some();
+        let Some((lowest, highest)) = self.span() else {
+            return (!has_genesis_near).then_some(Progress::Linked);
+        };
         if block.number == 0 && self.genesis.is_some_and(|genesis| genesis != block.hash) {
             return Some(Progress::Refused(SourceError::OtherGenesis));
         }
-        let has_genesis_near = self.genesis.is_some() && block.number <= NEAR_GENESIS;
         if block.number > lowest || has_genesis_near {
             return None;
         }
@@ -123,6 +155,7 @@ impl Own {
     /// Whether nothing links `walk` to our chain, though peers have served that chain's state.
     pub(super) fn would_lose_its_chain(&self, walk: &Walk) -> bool {
         self.canonical.floor().is_none()
+            && walk.ancestor.is_none()
             && !self.canonical.has(walk.lowest)
             && self.held.iter().any(|it| self.canonical.has(BlockRef::of(it)))
     }
@@ -138,6 +171,9 @@ impl Own {
         }
         self.canonical.move_head(&walk.head, &walk.hashes);
         self.canonical.extend_with(&self.held);
+        let is_short = (walk.head.header.number.checked_sub(DEEPEST_REORG))
+            .is_none_or(|number| self.canonical.at(number).is_none());
+        self.ancestor = walk.ancestor.or(self.ancestor).filter(|_| walk.is_linked && is_short);
         branch
     }
 }
@@ -194,6 +230,8 @@ pub(super) struct Walk {
     fetched: Vec<TrustedHeader>,
     /// Whether it has met the floor, or without a floor a block of the node's.
     pub is_linked: bool,
+    /// The block of the node's that a call has shown its head to descend from.
+    pub ancestor: Option<BlockRef>,
     /// The rounds of calls that have got it further since it stopped collecting, or since the last poll.
     pub deep_rounds: u32,
     /// The rounds in a row in which the source has lacked what was asked.
@@ -221,6 +259,7 @@ impl Walk {
             hashes: vec![head.header.hash()],
             fetched: vec![head.header.clone()],
             is_linked: false,
+            ancestor: None,
             deep_rounds: 0,
             denials: 0,
             origin,
@@ -345,7 +384,7 @@ impl Walk {
                 return Err(SourceError::LeavesFinalized(floor.number, floor.hash));
             }
             Some(floor) => deepest == floor || own.canonical.descends_from_floor(self.lowest),
-            None => own.has(self.lowest),
+            None => self.ancestor.is_some() || own.has(self.lowest),
         };
         if self.is_linked || own.has(self.lowest) {
             self.origin = Origin::Chain(ours);

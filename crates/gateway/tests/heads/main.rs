@@ -1,6 +1,7 @@
 //! Runs the follower in virtual time against balancers whose backends are late, forked, lying, limited, down or of another
 //! chain, with restarts and long absences. `HEADS_SEEDS=FIRST..END` chooses other seeds.
 
+mod ancestors;
 mod long_walks;
 mod staged;
 mod standbys;

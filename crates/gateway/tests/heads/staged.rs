@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use alloy_consensus::Header;
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{B256, Bytes, U64};
 use larkspur_chain::TrustedHeader;
 use larkspur_gateway::{Due, Follower, FollowerConfig, FollowerNotes, SourceError, vouched_header};
 use serde_json::{Value, json};
 
-use crate::world::CHAIN_ID;
+use crate::world::{CHAIN_ID, ancestor_in, word};
 use crate::{STEP, WINDOW};
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
@@ -19,6 +19,19 @@ pub(crate) struct Chain {
     id: u64,
     pub blocks: Vec<Value>,
     pub is_down: bool,
+    /// A method that fails, as if a backend had no answer.
+    pub fails: &'static str,
+    pub calls: Calls,
+}
+
+/// How a backend's EVM can look up an old hash.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Calls {
+    NotOffered,
+    /// In the state's record of 8,191 hashes. It refuses a block override.
+    ByRecord,
+    /// By `BLOCKHASH`, under a block override.
+    ByOverride,
 }
 
 impl Chain {
@@ -26,7 +39,13 @@ impl Chain {
     pub(crate) fn new(name: u8, id: u64, first: u64) -> Self {
         let header =
             Header { number: first, mix_hash: B256::repeat_byte(name), ..Header::default() };
-        Self { id, blocks: vec![json_of(&header, id)], is_down: false }
+        Self {
+            id,
+            blocks: vec![json_of(&header, id)],
+            is_down: false,
+            fails: "",
+            calls: Calls::NotOffered,
+        }
     }
 
     pub(crate) fn grow(&mut self, count: u64, timestamp: u64) -> &mut Self {
@@ -45,6 +64,28 @@ impl Chain {
 
     pub(crate) fn head(&self) -> TrustedHeader {
         self.header(self.blocks.len() - 1)
+    }
+
+    /// The result of the node's call for the chain id, or for an ancestor.
+    fn call(&self, params: &Value) -> Result<Value, SourceError> {
+        let refusal = SourceError::Refused("eth_call", Some(-32000));
+        let head = match self.calls {
+            Calls::NotOffered => return Err(SourceError::NoMethod("eth_call", None)),
+            Calls::ByRecord if !params[3].is_null() => return Err(refusal),
+            _ => self.block(&params[1]["blockHash"]).ok_or(refusal)?,
+        };
+        let Some(number) = ancestor_in(params) else { return Ok(json!(word(self.id))) };
+        let hash_within = |reach: u64, of: &Value| {
+            let own = of["number"].as_str().map(|it| it.parse::<U64>().unwrap().to::<u64>());
+            let is_in_reach = own.is_some_and(|own| (1..=reach).contains(&(own - number)));
+            let block = self.block(&json!(U64::from(number))).filter(|_| is_in_reach);
+            block.map_or(B256::ZERO, |it| it["hash"].as_str().unwrap().parse().unwrap())
+        };
+        let hashes = match self.calls {
+            Calls::ByRecord => [B256::ZERO, hash_within(8_191, head)],
+            _ => [hash_within(256, &params[3]), B256::ZERO],
+        };
+        Ok(json!(Bytes::from([word(self.id), hashes[0], hashes[1]].concat())))
     }
 
     pub(crate) fn block(&self, name: &Value) -> Option<&Value> {
@@ -110,9 +151,11 @@ impl Node {
         let Due::Calls(calls) = self.follower.due(place, self.now) else { return };
         self.calls += calls.len();
         let answer = |(method, params): (&str, Value)| match method {
-            _ if first.is_down => Err(SourceError::Unreachable("no answer".into())),
+            _ if first.is_down || first.fails == method => {
+                Err(SourceError::Unreachable("no answer".into()))
+            }
             "eth_chainId" => Ok(json!(U64::from(CHAIN_ID))),
-            "eth_call" => Err(SourceError::NoMethod("eth_call", None)),
+            "eth_call" => first.call(&params),
             _ => Ok(json!([first].iter().chain(others).find_map(|it| it.block(&params[0])))),
         };
         let answers = calls.into_iter().map(answer).collect();

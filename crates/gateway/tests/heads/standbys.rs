@@ -2,7 +2,7 @@
 
 use larkspur_gateway::FollowerNotes;
 
-use crate::staged::{Chain, Node, SECOND};
+use crate::staged::{Calls, Chain, Node, SECOND};
 use crate::world::CHAIN_ID;
 
 /// Two root intervals.
@@ -91,4 +91,68 @@ fn reads_wait_for_a_standby_of_a_much_longer_chain_only_during_its_first_walk() 
         other.grow(1, 2 * second + 1);
         assert!((0..60).all(|_| limit_after(1, &mut node, [&chain, &other]).is_some()));
     }
+}
+
+/// A node whose first source has just named a reorg and then failed `eth_chainId`, that source's chain, and the abandoned one.
+fn after_a_failed_check() -> (Node, Chain, Chain) {
+    let (mut node, mut left) = start();
+    let mut chain = left.clone();
+    left.grow(2, 2);
+    limit_after(STEPS, &mut node, [&left, &left]);
+    chain.grow(3, 3).fails = "eth_chainId";
+    limit_after(6, &mut node, [&chain, &left]);
+    (node, chain, left)
+}
+
+#[test]
+fn reads_wait_for_a_reorg_whose_source_has_failed_to_give_its_chain_id() {
+    let (mut node, mut chain, left) = after_a_failed_check();
+    assert!((0..30).all(|_| limit_after(1, &mut node, [&chain, &left]).is_none()));
+    chain.fails = "";
+    limit_after(20, &mut node, [&chain, &left]);
+    assert!(node.reads_at(&chain));
+}
+
+/// For how many steps a node reads the abandoned branch after its first source has named a reorganisation of 1,000 blocks.
+fn steps_on_the_abandoned_branch(calls: Calls) -> usize {
+    let (mut node, mut left) = start();
+    let mut chain = left.clone();
+    left.grow(1_000, 2);
+    while !node.reads_at(&left) {
+        limit_after(STEPS, &mut node, [&left, &left]);
+    }
+    limit_after(STEPS, &mut node, [&left, &left]);
+    chain.grow(1_001, 3).calls = calls;
+    while !node.follower.is_linking(0) {
+        limit_after(1, &mut node, [&chain, &left]);
+    }
+    let reads_left = |_: &usize| {
+        limit_after(1, &mut node, [&chain, &left]);
+        node.reads_at(&left)
+    };
+    let steps = (0..2 * STEPS).filter(reads_left).count();
+    assert!(node.reads_at(&chain));
+    steps
+}
+
+#[test]
+fn reads_wait_for_a_very_deep_reorg_beside_a_standby_that_lags() {
+    assert_eq!(steps_on_the_abandoned_branch(Calls::ByRecord), 0);
+}
+
+#[test]
+#[should_panic = "it has read the abandoned branch"]
+fn known_issue_reads_wait_for_a_very_deep_reorg_although_its_source_runs_no_calls() {
+    let steps = steps_on_the_abandoned_branch(Calls::NotOffered);
+    assert!(steps < STEPS);
+    assert_eq!(steps, 0, "it has read the abandoned branch");
+}
+
+#[test]
+#[should_panic = "it has read the abandoned branch"]
+fn known_issue_reads_wait_for_a_reorg_although_its_source_keeps_failing() {
+    let (mut node, chain, left) = after_a_failed_check();
+    assert_eq!(limit_after(STEPS / 4, &mut node, [&down(&chain), &left]), None);
+    let limit = limit_after(STEPS, &mut node, [&down(&chain), &left]);
+    assert_eq!(limit, None, "it has read the abandoned branch");
 }

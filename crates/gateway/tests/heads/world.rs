@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
 use alloy_consensus::Header;
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{B256, Bytes, U64};
 use larkspur_gateway::{BlockRef, SourceError, Upstream};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -15,6 +15,16 @@ pub(crate) const CHAIN_ID: u64 = 7;
 
 /// How far the finalized block is below the head at the least. No reorganisation is as deep.
 const FINALITY: u64 = 6;
+
+pub(crate) fn word(number: u64) -> B256 {
+    B256::left_padding_from(&number.to_be_bytes())
+}
+
+/// The number of the ancestor that an `eth_call` with these `params` asks for, unless it asks only for the chain id.
+pub(crate) fn ancestor_in(params: &Value) -> Option<u64> {
+    let pushed = params[0]["data"].as_str()?.strip_prefix("0x67")?;
+    u64::from_str_radix(&pushed[..16], 16).ok()
+}
 
 /// What a machine has at one moment.
 #[derive(Clone, Copy)]
@@ -156,7 +166,11 @@ impl Upstream for Balancer<'_> {
             if !world.descends(view.head, block) {
                 return Err(SourceError::Refused(method, Some(-32000)));
             }
-            return Ok(json!(B256::left_padding_from(&chain_id.to_be_bytes::<8>())));
+            let Some(number) = ancestor_in(&params) else { return Ok(json!(word(chain_id.to()))) };
+            // Only half of the calls get a hash, so that there are long walks too.
+            let is_known = self.rng.borrow_mut().random_ratio(1, 2);
+            let hash = if is_known { world.ancestor(block, number).hash } else { B256::ZERO };
+            return Ok(json!(Bytes::from([word(chain_id.to()), hash, B256::ZERO].concat())));
         }
         let block = match params[0].as_str().unwrap() {
             "latest" => view.head,
