@@ -1,6 +1,6 @@
 //! Which logs a client wants.
 
-use alloy_consensus::{EMPTY_ROOT_HASH, Header};
+use alloy_consensus::Header;
 use alloy_primitives::{Address, B256, Bloom, BloomInput};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -31,17 +31,16 @@ impl Filter {
             && self.topics.iter().zip(topics).all(allows)
     }
 
-    /// Whether the block of `header` may have such a log. Some chains leave their blooms empty, so an empty bloom shows nothing.
+    /// Whether the block of `header` may have such a log, if its bloom is true. Some chains leave their blooms empty, so an
+    /// empty bloom shows nothing.
     pub(super) fn may_match(&self, header: &Header) -> bool {
         fn has_any(bloom: &Bloom, choices: &[impl AsRef<[u8]>]) -> bool {
             choices.is_empty()
                 || choices.iter().any(|it| bloom.contains_input(BloomInput::Raw(it.as_ref())))
         }
         let bloom = &header.logs_bloom;
-        if bloom.is_zero() {
-            return header.receipts_root != EMPTY_ROOT_HASH;
-        }
-        has_any(bloom, &self.addresses) && self.topics.iter().all(|it| has_any(bloom, it))
+        bloom.is_zero()
+            || (has_any(bloom, &self.addresses) && self.topics.iter().all(|it| has_any(bloom, it)))
     }
 
     /// The parameters of `eth_getLogs` for these `blocks`.

@@ -1,10 +1,12 @@
 //! Logs, from the proved receipts of every block whose bloom allows a match, or is empty.
 //!
-//! The source's own index of logs is not used, so a hole in it cannot hide one.
+//! Blooms count only once a block's proved logs have shown that the chain fills them as Ethereum does, and until one shows
+//! that it does not. The source's own index of logs is not used, so a hole in it cannot hide one.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use alloy_consensus::EMPTY_ROOT_HASH;
 use alloy_primitives::{B256, U64};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -56,13 +58,26 @@ impl Chain<'_> {
     /// `eth_getLogs` for one block.
     pub fn logs_in_block(&self, hash: B256, filter: &Filter) -> Result<String> {
         let link = self.find(BlockRef::Hash(hash))?.ok_or(AnswerError::NotOnChain)?;
-        let proved = link.header().and_then(|header| {
-            let blocks = if filter.may_match(header) { std::slice::from_ref(&link) } else { &[] };
+        let proved = self.may_match(&link, filter).and_then(|may_match| {
+            let blocks = if may_match { std::slice::from_ref(&link) } else { &[] };
             self.search(blocks, link.number, filter)
         });
         self.or_trusted(proved, || {
             self.pass_on_by_hash(GET_LOGS, filter.params(json!({ "blockHash": hash })))
         })
+    }
+
+    /// Whether `block` may have a log that `filter` allows.
+    fn may_match(&self, block: &Link, filter: &Filter) -> Result<bool> {
+        let header = block.header()?;
+        if header.receipts_root == EMPTY_ROOT_HASH || filter.may_match(header) {
+            return Ok(header.receipts_root != EMPTY_ROOT_HASH);
+        }
+        let has_true_blooms = || *self.answers.has_true_blooms.lock();
+        if has_true_blooms().is_none() {
+            self.receipts(block)?;
+        }
+        Ok(has_true_blooms() == Some(false))
     }
 
     /// The blocks of a range whose blooms allow a match.
@@ -81,7 +96,7 @@ impl Chain<'_> {
             let numbers = (start..=last).take(HEADERS_AT_ONCE as usize);
             let hashes = numbers.map(|it| self.linked_hash(it)).collect::<Result<Vec<_>>>()?;
             for link in self.links(&hashes)? {
-                if !filter.may_match(link.header()?) {
+                if !self.may_match(&link, filter)? {
                     continue;
                 }
                 // Most blocks with an empty bloom have no logs, and a chain may have little else.

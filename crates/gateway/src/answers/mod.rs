@@ -28,6 +28,7 @@ use alloy_consensus::Header as EthHeader;
 use alloy_eips::eip7840::BlobParams;
 use alloy_primitives::{Address, B256};
 use larkspur_chain::TrustedHeader;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -78,12 +79,19 @@ pub struct Answers {
     /// Whether the operator has stated that each URL is one machine that they trust.
     trusts_source: bool,
     caches: Caches,
+    /// Whether the bloom of each block whose logs were proved has had them all. Empty blooms do not count.
+    has_true_blooms: Mutex<Option<bool>>,
 }
 
 impl Answers {
     /// It keeps at most `memory_bytes`.
     pub fn new(chain_id: u64, trusts_source: bool, memory_bytes: u64) -> Self {
-        Self { chain_id, trusts_source, caches: Caches::new(memory_bytes) }
+        Self {
+            chain_id,
+            trusts_source,
+            caches: Caches::new(memory_bytes),
+            has_true_blooms: Mutex::default(),
+        }
     }
 
     /// Whether answers without a proof are passed on.

@@ -205,8 +205,13 @@ impl Chain<'_> {
         }
         let receipts: Option<Vec<_>> = given.into_iter().map(Given::encodable).collect();
         let receipts = receipts.ok_or(Unproved::Encoding)?;
-        if calculate_receipt_root(&receipts) != block.header()?.receipts_root {
+        let header = block.header()?;
+        if calculate_receipt_root(&receipts) != header.receipts_root {
             return Err(AnswerError::Contradicts("a block's receipts"));
+        }
+        if !header.logs_bloom.is_zero() && receipts.iter().any(|it| !it.logs().is_empty()) {
+            let is_true = receipts.iter().all(|it| header.logs_bloom.contains(it.logs_bloom()));
+            *self.answers.has_true_blooms.lock().get_or_insert(true) &= is_true;
         }
         Ok(Receipts(receipts))
     }

@@ -89,7 +89,9 @@ fn a_search_fetches_only_what_the_blooms_allow_and_a_second_one_nothing() {
         Filter { addresses: Vec::new(), topics: vec![vec![], vec![B256::with_last_byte(2)]] };
     // The number 2 is also a first topic in block 3, whose receipts then show no match.
     let fetched = ["eth_getBlockReceipts", "eth_getBlockReceipts", "eth_getBlockByHash"];
-    for (filter, calls) in [(&quiet, &[][..]), (&of_second, &fetched), (&of_second, &[])] {
+    // The node's first search reads one block's receipts, to see whether the chain's blooms are true.
+    let first = (&quiet, &["eth_getBlockReceipts"][..]);
+    for (filter, calls) in [first, (&quiet, &[]), (&of_second, &fetched), (&of_second, &[])] {
         node.ask(&source, |it| it.logs_in_range(1..=3, filter)).unwrap();
         assert_eq!(source.calls.take(), calls);
     }
@@ -257,15 +259,32 @@ fn the_logs_of_a_block_whose_header_has_an_empty_bloom_are_found() {
 }
 
 #[test]
+fn a_search_finds_the_logs_of_a_chain_whose_blooms_leave_them_out() {
+    let mut chain = chain_of(CHAIN_ID, 0);
+    chain.false_bloom = Some(Bloom::with_last_byte(1));
+    let blocks = [1, 2].map(|key| chain.mine(&[sign(CHAIN_ID, key, 0, 0)]).clone());
+    let source = Source::of(&chain);
+    let filter = Filter { addresses: vec![crate::model::emitter(0)], topics: Vec::new() };
+    let found = Node::at(&chain).ask(&source, |it| it.logs_in_range(0..=2, &filter));
+    assert_eq!(found.unwrap(), Value::from_iter(blocks.iter().flat_map(Block::logs).cloned()));
+    let found = Node::at(&chain).ask(&source, |it| it.logs_in_block(blocks[1].hash, &filter));
+    assert_eq!(found.unwrap(), Value::from_iter(blocks[1].logs().cloned()));
+}
+
+#[test]
 #[should_panic = "the search has missed the logs"]
-fn known_issue_a_search_finds_the_logs_that_a_bloom_leaves_out_although_it_is_not_empty() {
-    let mut chain = chain_of(CHAIN_ID, 1);
+fn known_issue_a_search_finds_the_logs_that_one_false_bloom_among_true_ones_leaves_out() {
+    let mut chain = chain_of(CHAIN_ID, 0);
+    let sound = chain.mine(&[sign(CHAIN_ID, 2, 0, 0)]).hash;
     chain.false_bloom = Some(Bloom::with_last_byte(1));
     let hash = chain.mine(&[sign(CHAIN_ID, 3, 0, 0)]).hash;
     let (node, source) = (Node::at(&chain), Source::of(&chain));
-    assert_eq!(node.with(&source, |it| it.all_logs(hash)).unwrap().len(), 2);
     let filter = Filter { addresses: vec![crate::model::emitter(0)], topics: Vec::new() };
-    let found = node.ask(&source, |it| it.logs_in_block(hash, &filter)).unwrap();
+    let search = |hash| node.ask(&source, |it| it.logs_in_block(hash, &filter)).unwrap();
+    assert_ne!(search(sound), json!([]));
+    let found = search(hash);
+    assert_eq!(node.with(&source, |it| it.all_logs(hash)).unwrap().len(), 2);
+    assert_ne!(search(hash), json!([]), "the bloom is still believed");
     assert_ne!(found, json!([]), "the search has missed the logs");
 }
 
