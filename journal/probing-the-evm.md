@@ -26,12 +26,28 @@ A failed comparison is saved with the forks, so that it holds while the source i
 A tester found them in the first version.
 
 - It took no client's share, so one client's calls at 60 held blocks ran into a provider's rate limit and stopped the node's following. Only the probe at the latest block is free now.
-- It kept a failure as the block's verdict for good, so one HTTP 429 left a block under the wrong rules. The node now tries three times at each working source, and again 5 s later.
+- It kept a failure as the block's verdict for good, so one HTTP 429 left a block under the wrong rules. The next call now tries again.
 - It asked the source on the call's own thread, so a source that hung stalled calls at blocks that had been compared long before. A call now leaves its thread, waits as a call for `finalized` does, and runs again.
+
+## A comparison that fails
+
+The second version let a call run when the probe had failed, so that calls would go on while the source is down. [One hang-up or one HTTP 503](bugs/ethereum/probe-is-skipped.md) then gave a wrong result.
+
+| option | result |
+|---|---|
+| Try harder, and then run the call | It only makes the wrong result rarer. |
+| Fail the call | Alone, this stops calls at `latest` in any outage that begins before that block's first call. |
+| **Fail the call, and compare each block as it comes** | Chosen. A source that is down gives no new block, so the latest one has its verdict. It adds one call to the twelve that following takes for a block. |
+
+A refusal can mean three things, and clients have no common code for any of them. So the node records two facts.
+
+- **Whether this source has ever run the probe.** If so, a refusal is a failure. If not, the node asks for the probe at `"latest"`, which every backend has. Only a source that refuses that too runs no calls. A timeout, a server's error, HTTP 429 and errors -32002, -32005 and -32603 show nothing.
+- **The highest block that has been compared.** go-ethereum keeps 128 states, and a node or a backup may hold older ones. A refusal of an earlier block leaves the last comparison standing, since an undescribed fork would show at the later block too.
 
 ## What is left
 
-- A source that runs no calls shows nothing. To refuse calls then would break the promise that calls go on while the source is down.
-- A backup that is pinned without a source knows only what its node had found, and a node compares only when a client calls.
+- A source that runs no calls shows nothing. To refuse calls then would take them from every user of such a source.
+- A source that refuses every call for a moment, before it has run any probe since the node's start, is taken for one that runs none at that block.
+- A backup that is pinned without a source knows only what its node had found.
 - Each instruction runs once, with zeros. A change that only other arguments show is missed, such as the price of a new slot. So is a change of a transaction's own gas, or a precompile at a high address.
 - `--evm-fork` skips the comparison. The flag is how an operator reads tokens on a chain whose EVM is known to differ, so with it a modified instruction still gives Ethereum's result.

@@ -20,7 +20,10 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [A pruned backend of another chain with the same id can give the head](../linking-every-head.md#what-is-left) | `known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head` |
 | [A source that runs no calls cannot show an undescribed fork](../probing-the-evm.md#what-is-left) | `known_issue_calls_stop_after_an_undescribed_fork_although_the_source_runs_no_calls` |
-| [A bloom that is false but not empty hides logs from a search](ethereum/empty-bloom-hides-logs.md) | `known_issue_a_search_finds_the_logs_that_a_bloom_leaves_out_although_it_is_not_empty` |
+| [One false bloom among true ones hides logs from a search](ethereum/empty-bloom-hides-logs.md#blooms-that-are-false-but-not-empty) | `known_issue_a_search_finds_the_logs_that_one_false_bloom_among_true_ones_leaves_out` |
+| [A first join can take the head of a long chain with the same id](ethereum/same-id-gives-the-head.md#a-first-join) | `known_issue_a_first_join_takes_no_head_of_a_long_chain_with_the_same_id` |
+| [Reads do not wait for the whole walk of a very deep reorg](ethereum/reorg-beside-a-lagging-standby.md#what-is-left) | `known_issue_reads_wait_for_a_very_deep_reorg_although_its_source_runs_no_calls` |
+| [Reads wait only a root interval for a reorg whose source keeps failing](ethereum/reorg-beside-a-lagging-standby.md#what-is-left) | `known_issue_reads_wait_for_a_reorg_although_its_source_keeps_failing` |
 | [An orphan that the source names as latest is followed](ethereum/unseen-orphan-is-followed.md#why-the-rest-has-no-fix) | `known_issue_an_orphan_that_the_source_names_as_latest_is_followed_until_the_next_block` |
 | [On a busy core, a call keeps plain reads waiting](operating/call-holds-a-lock-at-low-priority.md) | `known_issue_a_call_holds_a_lock_that_reads_need_while_it_comes_last_for_the_processor` |
 | [A join that is slower than the state grows says only at times that it is stuck](operating/hopeless-join-raises-no-alert.md) | `known_issue_a_node_that_only_keeps_up_with_a_growing_state_is_stuck_only_at_times` |
@@ -544,13 +547,15 @@ Finding nodes, and a node's own address.
 
 ## Ethereum
 
-- [The comparison with the source's EVM can be skipped, or can wait behind a client's requests](ethereum/probe-is-skipped.md)
 Root sources, other clients, and forks of a pinned state.
 
 - [Under a rate, a large block's receipts were never given](ethereum/large-block-is-never-proved.md)
 - [The manual's step for a fork took a node's peers away](ethereum/from-source-drops-the-peers.md)
 - [A pinned backup ran calls under another fork than its node's `--evm-fork`](ethereum/pin-forgets-the-chosen-fork.md)
 - [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
+- [The comparison with the source's EVM could be skipped, or could wait behind a client's requests](ethereum/probe-is-skipped.md)
+- [A node that came back fetched every missed header](ethereum/return-fetches-every-header.md)
+- [Reads went on at an abandoned branch beside a standby that lagged](ethereum/reorg-beside-a-lagging-standby.md)
 - [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)
 - [A canonical block that a heal had skipped was `null` by hash](ethereum/skipped-block-is-null.md)
 - [Filters and subscribers lost blocks without a word, and got some twice](ethereum/streams-lose-and-repeat-blocks.md)

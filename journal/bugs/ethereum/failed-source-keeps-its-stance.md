@@ -14,6 +14,6 @@ Fixed. A tester of the clients and connectors found it, against go-ethereum.
 
 **Cost.** A source that keeps failing and recovering can hold reads up for a root interval each time.
 
-**What is left.** Reads do not wait for a reorg that only a source with a backend of another chain has named, while another source still has the node's head. Nor do they wait between a failed `eth_chainId` and that source's next poll.
+**What is left.** Reads do not wait for a reorg that only a source with a backend of another chain has named, while another source still has the node's head. [A later entry](reorg-beside-a-lagging-standby.md) has the other cases.
 
 **Test.** The three tests of `gateway/tests/heads/standbys.rs`.
