@@ -59,6 +59,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// The most verified data that may be waiting in memory for its write.
     pub unwritten_bytes: usize,
+    /// All memory of the machine or container. A larger state cannot be in the page cache.
+    pub machine_bytes: u64,
     /// The most memory that recent blocks take.
     pub block_cache_bytes: usize,
     /// The room on the disk for blocks that wait for an earlier one. See
@@ -95,6 +97,7 @@ impl Config {
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
             unwritten_bytes: usize::MAX,
+            machine_bytes: u64::MAX,
             // A window of 128 blocks with 10,000 changes each nearly fits.
             block_cache_bytes: 96 << 20,
             saved_blocks_bytes: larkspur_store::Options::default().saved_blocks_bytes(),

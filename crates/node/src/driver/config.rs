@@ -11,7 +11,7 @@ use larkspur_wire::{Baseline, MAX_MESSAGE_BYTES, MAX_UNASKED_BYTES};
 use secp256k1::SecretKey;
 
 use super::eth_status;
-use crate::machine::Descriptors;
+use crate::machine::{self, Descriptors};
 use crate::settings::MIN_MEMORY_BYTES;
 use crate::supervisor::Folder;
 use crate::{DataDir, Settings, http};
@@ -126,6 +126,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
         max_debts: defaults.max_debts.min(debts_that_fit as usize),
         checkpoint_bytes: settings.checkpoint_bytes as usize,
         unwritten_bytes: share(settings, BACKLOG_DIVISOR) as usize,
+        machine_bytes: machine::memory_bytes().unwrap_or(defaults.machine_bytes),
         block_cache_bytes: share(settings, BLOCKS_DIVISOR) as usize,
         fresh_intervals: fresh_intervals(network, settings),
         checkpoint_interval: settings.checkpoint_interval,

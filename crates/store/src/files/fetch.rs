@@ -17,10 +17,10 @@ const ANSWERS_DEPTH: usize = 32;
 
 /// The reads that a block has under way beside those. With a full queue, each of an answer's few rounds of reads would
 /// take 50 ms, and the volume would be idle between blocks while the askers' next requests are on their way.
-pub(super) const DEPTH_BESIDE_ANSWERS: usize = 40;
+pub(super) const DEPTH_BESIDE_ANSWERS: usize = 64;
 
-/// The same while the node is behind. Following may need three quarters of a volume.
-const ANSWERS_DEPTH_BEHIND: usize = 12;
+/// The answers' reads while the node is behind. Following may need three quarters of a volume.
+const ANSWERS_DEPTH_BEHIND: usize = 6;
 
 /// Some bytes of one file of the log.
 #[derive(Clone, Debug)]

@@ -240,12 +240,10 @@ impl Store {
         }
     }
 
-    /// Whether all writes of a download join one queue, and its ranges pass the page cache, where they would push out
-    /// what has been read ahead. To wait for that queue to empty, and then for a sync among the reads for the next
+    /// Whether all writes of a download join one queue. To wait for that queue to empty, and then for a sync among the reads for the next
     /// block, would leave the device without writes for a tenth of the time.
     fn queues_all_writes(&self) -> bool {
         self.is_cold_download()
-            && self.cache_credit_bytes < 0
             && (self.writer.meta().is_first_download() || self.maintenance.is_bulk(&self.writer))
     }
 

@@ -94,6 +94,16 @@ impl Hints {
         messages
     }
 
+    /// The message that says which cell of accounts a joiner in a convoy asks for next, if it has a `place`.
+    pub(crate) fn tell_place(&mut self, place: Option<u16>, now: Duration) -> Option<Raw> {
+        self.next_at = now + OFFER_INTERVAL;
+        let cell = place?;
+        let fetching = vec![(Part::ACCOUNTS, Cells::touching(&[Cells::span(cell..cell + 1)]))];
+        let raw = Gossip::Have(Have { fetching, ..self.empty() }).encode();
+        self.sent.spend(raw.payload.len() + FRAME_BYTES, BUDGET, now);
+        Some(raw)
+    }
+
     /// The last message to each listener: the store is complete at root `number`.
     pub(crate) fn finish(&mut self, number: u64) -> Vec<(PeerId, Raw)> {
         if self.listeners.is_empty() {

@@ -66,6 +66,8 @@ pub(crate) struct Stock {
     generation_began: Duration,
     /// When it last named anything that it has.
     grown_at: Duration,
+    /// The cell of accounts that it has last said it is fetching, in a message that offered nothing.
+    place: Option<u16>,
 }
 
 impl Stock {
@@ -85,6 +87,11 @@ impl Stock {
         self.grown_at
     }
 
+    /// Where it is, if it is in a convoy.
+    pub(crate) fn place(&self) -> Option<u16> {
+        self.place
+    }
+
     /// How many cells of accounts it offers.
     pub(crate) fn account_cells(&self) -> usize {
         self.account_cells
@@ -98,6 +105,10 @@ impl Stock {
 
     pub(crate) fn on_have(&mut self, have: Have, now: Duration) {
         self.is_joining = have.is_joining;
+        self.place = match (&have.fetching[..], have.cells.is_empty()) {
+            ([(Part::ACCOUNTS, cells)], true) => cells.numbers().next(),
+            _ => None,
+        };
         if have.pivot.is_some() {
             if let Some(left) = std::mem::replace(&mut self.pivot, have.pivot) {
                 self.earlier_pivots.insert(0, left);

@@ -105,7 +105,18 @@ impl Engine {
         if let Some(pivot) = syncer.resume_sharing(&mut self.chain, &self.peers, now) {
             self.actions.push(Action::Share { pivot, nodes: self.requests.nodes().clone() });
         }
-        if !is_sharing || !self.hints.are_due(now) {
+        if !is_joining || !self.hints.are_due(now) {
+            return;
+        }
+        let fellows = self.peers.iter().filter(|(_, peer)| peer.is_joining());
+        let fellows = BTreeSet::from_iter(fellows.map(|(id, _)| id));
+        if !is_sharing {
+            if !fellows.is_empty()
+                && let Some(raw) = self.hints.tell_place(syncer.keep_convoy(&self.peers), now)
+            {
+                self.actions
+                    .extend(fellows.into_iter().map(|peer| Action::Send(peer, raw.clone())));
+            }
             return;
         }
         let server_time = self.peers.reply_time(Source::Server);
@@ -114,8 +125,6 @@ impl Engine {
             peer.expire_stock(self.chain.headers().oldest_number());
         }
         syncer.reconsider_pivot();
-        let fellows = self.peers.iter().filter(|(_, peer)| peer.is_joining());
-        let fellows = BTreeSet::from_iter(fellows.map(|(id, _)| id));
         let messages = self.hints.tell(fellows, syncer.offer(), self.peers.are_fellows_busy(), now);
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }

@@ -38,8 +38,13 @@ impl ReadAhead {
     pub fn run(self, reader: &Reader) -> BlockRead {
         let bodies = decode_blocks(&self.blocks);
         match self.late {
-            Some(keys) => BlockRead { number: None, parts: reader.read_blocks_ahead(&keys.changes(&bodies)) },
-            None => BlockRead { number: Some(self.blocks[0].0.number), parts: reader.read_blocks_ahead(&bodies) },
+            Some(keys) => {
+                BlockRead { number: None, parts: reader.read_blocks_ahead(&keys.changes(&bodies)) }
+            }
+            None => BlockRead {
+                number: Some(self.blocks[0].0.number),
+                parts: reader.read_blocks_ahead(&bodies),
+            },
         }
     }
 }
@@ -68,7 +73,12 @@ pub(crate) struct Reading {
 
 impl Reading {
     /// The next job, if one is due. The first of these `numbers` is that of the next block to be applied.
-    pub(crate) fn take(&mut self, numbers: RangeInclusive<u64>, blocks: &Blocks, now: Duration) -> Option<ReadAhead> {
+    pub(crate) fn take(
+        &mut self,
+        numbers: RangeInclusive<u64>,
+        blocks: &Blocks,
+        now: Duration,
+    ) -> Option<ReadAhead> {
         match std::mem::replace(&mut self.late, Late::UnderWay) {
             Late::Due(job) => return Some(job),
             late => self.late = late,
@@ -85,9 +95,16 @@ impl Reading {
     }
 
     /// Has the pages read that `blocks` change among late `keys`, and returns true, once, when they have been.
-    pub(crate) fn has_read_late(&mut self, blocks: &[(TrustedHeader, Bytes)], keys: &LateKeys) -> bool {
+    pub(crate) fn has_read_late(
+        &mut self,
+        blocks: &[(TrustedHeader, Bytes)],
+        keys: &LateKeys,
+    ) -> bool {
         match self.late {
-            Late::Unasked => self.late = Late::Due(ReadAhead { blocks: blocks.to_vec(), late: Some(keys.clone()) }),
+            Late::Unasked => {
+                self.late =
+                    Late::Due(ReadAhead { blocks: blocks.to_vec(), late: Some(keys.clone()) })
+            }
             Late::Due(_) | Late::UnderWay => {}
             Late::Read => self.late = Late::Unasked,
         }

@@ -225,7 +225,11 @@ impl Write {
                 let blocks = decode_blocks(&blocks);
                 let late = keys.changes(&blocks);
                 let roll = |store: &mut Store| store.roll_forward(&late, next_block);
-                Outcome::Stored(if store.is_cold_download() { store.with_parts_of(&late, roll)? } else { roll(store)? })
+                Outcome::Stored(if store.is_cold_download() {
+                    store.with_parts_of(&late, roll)?
+                } else {
+                    roll(store)?
+                })
             }
             Change::RollForward(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward(&decode_blocks(&blocks), next_block)?)

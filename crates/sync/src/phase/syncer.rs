@@ -1,6 +1,7 @@
 //! Taking an open store to the next root: by blocks if it is complete and they can be had, and
 //! otherwise by ranges and healing toward a pivot.
 
+mod convoy;
 mod download;
 mod fellows;
 mod next_root;
@@ -104,6 +105,8 @@ pub(crate) struct Syncer {
     gathering: Gathering,
     /// See [`Config::merged_bytes`].
     merged_bytes: usize,
+    /// See [`Config::machine_bytes`].
+    machine_bytes: u64,
     pace: BlockPace,
     root_interval: Duration,
     /// How long peers hold a root.
@@ -168,6 +171,7 @@ impl Syncer {
             gathering: Gathering::new(follower.patience().usual()),
             follower,
             merged_bytes: config.merged_bytes(),
+            machine_bytes: config.machine_bytes,
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,

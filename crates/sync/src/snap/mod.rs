@@ -138,6 +138,11 @@ impl SnapSync {
         &self.accounts
     }
 
+    /// See [`Ranges::skip_to`].
+    pub(crate) fn skip_accounts_to(&mut self, keys: impl Iterator<Item = B256>, slack_bytes: f64) {
+        self.accounts.skip_to(keys, slack_bytes);
+    }
+
     pub(crate) fn debts(&self) -> &DebtQueue {
         &self.debts
     }

@@ -3,6 +3,7 @@
 //! Keys are hashes, so the bytes in a span follow from its width. Each peer gets the next span
 //! that should fill its reply; no tree is divided in advance, and any tree can occupy every peer.
 
+use alloy_primitives::B256;
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
@@ -27,6 +28,8 @@ pub(crate) struct Ranges {
     comparing: Gaps,
     /// Bytes to share of the keys.
     density: Ewma,
+    /// The keys before this one are taken last.
+    start: B256,
 }
 
 impl Ranges {
@@ -65,7 +68,24 @@ impl Ranges {
 
     /// Takes a span of about `size` bytes, and says what is expected of it.
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
-        self.take_within(Span::ALL, size)
+        self.take_within(Span { first: self.next_key()?, ..Span::ALL }, size)
+    }
+
+    /// The first key of the span that is taken next.
+    pub(crate) fn next_key(&self) -> Option<B256> {
+        let ahead = within(&self.free, Span { first: self.start, ..Span::ALL }).next();
+        Some(ahead.or(self.free.spans().first().copied())?.first)
+    }
+
+    /// Goes on from the last of these `keys` that is free, if over `slack_bytes` lie between the next key and that.
+    pub(super) fn skip_to(&mut self, keys: impl Iterator<Item = B256>, slack_bytes: f64) {
+        let Some((first, bytes)) = self.next_key().zip(self.total_bytes()) else { return };
+        let furthest = keys.filter(|key| *key > first && self.free.contains(key)).max();
+        if let Some(last) = furthest
+            && (Span { first, last }).share() * bytes > slack_bytes
+        {
+            self.start = last;
+        }
     }
 
     /// The same, of the keys within `bounds`.

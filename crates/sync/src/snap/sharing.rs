@@ -150,6 +150,7 @@ impl Sharing {
         self.passes_lost = 0;
         self.offered = None;
         self.keep_earlier(0);
+        self.late = LateKeys::default();
     }
 
     /// A joiner that has gone on alone with its servers trades again if they die, and then needs the blocks.

@@ -116,9 +116,12 @@ impl Syncer {
     pub(crate) fn next_to_read_ahead(&mut self, context: Context<'_>) -> Option<ReadAhead> {
         let first = self.roller.next_block().filter(|_| self.reads_ahead())?;
         // The page cache would not keep the pages of a block until a crowd's pivot gets there.
-        let is_early = self.snap.is_sharing() || larkspur_store::x("JIT");
         let is_ending = self.snap.is_download_ending(context.peers.total_rate() * LEAD_SECONDS);
-        let last = self.snap.pivot().filter(|_| is_early && !is_ending).map_or(u64::MAX, |it| it.number);
+        let last = self
+            .snap
+            .pivot()
+            .filter(|_| self.snap.is_sharing() && !is_ending)
+            .map_or(u64::MAX, |it| it.number);
         self.reading.take(first..=last, context.chain.blocks(), context.now)
     }
 

@@ -25,6 +25,9 @@ impl Syncer {
     /// by whole nodes. Alone it heals once, by diffs. That counts where no blocks do the work, the window is
     /// too short, or the last passes are being lost.
     pub(crate) fn is_better_alone(&self, peers: &Peers, now: Duration) -> bool {
+        if self.is_better_in_convoy(peers) {
+            return true;
+        }
         let is_late = self.snap.are_heals_late();
         let is_window_short = self.window < LEAST_WINDOW;
         let heals_each_move = is_window_short || (!self.roller.is_on() && self.snap.has_advanced());
