@@ -134,6 +134,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
 - [A join on cloud volumes](a-join-on-cloud-volumes.md)
+- [Healing a cold store](healing-a-cold-store.md)
 - [A join at the largest size](a-join-at-the-largest-size.md)
 - [A slow volume, shared among blocks, answers and compaction](a-slow-volume-shared-with-answers.md)
 - [A table in front of each page](a-table-in-front-of-each-page.md)

@@ -90,12 +90,16 @@ fn answer_on<S: Sink>(
             ranges::storage::<S>(&view, accounts, *span, *known, encoding, budget)
         }
         (Request::GetTrieNodes { paths, .. }, Some(view)) => {
+            let places = Vec::from_iter(paths.iter().take(MAX_BLOBS).flatten().copied());
+            budget.read_ahead(|_, go_on| reader.read_nodes_ahead(&places, go_on));
             nodes(&view, paths, budget).map(Answer::from)
         }
         (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {
+            diffs::read_ahead(reader, sketches, &mut budget);
             diffs::at_root(&view, *salt, sketches, budget).map(Answer::from)
         }
         (Request::GetNamedDiffs { salt, sketches, hashes, .. }, _) => {
+            diffs::read_ahead(reader, sketches, &mut budget);
             diffs::by_hash(&reader.sources(), *salt, sketches, hashes, budget).map(Answer::from)
         }
         (Request::GetByteCodes { hashes, bytes }, _) => {

@@ -1,12 +1,19 @@
 //! Answers that say how subtrees differ from the asker's.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Cursor, Error, Sources, View};
+use larkspur_store::{Cursor, Error, Reader, Sources, View};
 use larkspur_trie::{Fingerprints, NodeName, Path, Tree};
 use larkspur_wire::{DIFF_OVERSHOOT_BYTES, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::finder::Finder;
+
+/// Has the disk read the pages for all `sketches` together.
+pub(crate) fn read_ahead(reader: &Reader, sketches: &[(Tree, Bytes)], budget: &mut Budget) {
+    let place = |(tree, sketch): &(Tree, Bytes)| Some((*tree, Fingerprints::path_in(sketch).ok()?));
+    let places = Vec::from_iter(sketches.iter().take(MAX_BLOBS).filter_map(place));
+    budget.read_ahead(|_, go_on| reader.read_nodes_ahead(&places, go_on));
+}
 
 /// The diffs to the state of `view`. That of a malformed sketch is empty.
 pub(crate) fn at_root(

@@ -139,6 +139,12 @@ impl Config {
         (self.max_debts / DEBTS_PER_SKETCH).max(MIN_SKETCHED_NODES)
     }
 
+    /// The most nodes and unwritten leaves that a heal has in pages which it has had the disk read. Those pages have about
+    /// 27 KB each, so they take a quarter of the node's memory, and the page cache is taken to have that much.
+    pub(crate) fn heal_window(&self) -> usize {
+        self.max_sketched_nodes() * 2 / 5
+    }
+
     /// The cap that these settings put on every request.
     pub(crate) fn request_limit_bytes(&self) -> usize {
         self.max_request_bytes.min(self.pending_bytes() / REQUESTS_IN_LIMIT).max(1)

@@ -135,6 +135,7 @@ impl Task {
 /// What one peer can take on now.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
+    pub id: PeerId,
     /// The numbers of the roots that it serves.
     pub roots: Option<RangeInclusive<u64>>,
     /// Those that it serves from before a gap.

@@ -77,24 +77,27 @@ impl Log {
         self.prefetch_runs(records, GAP_BYTES);
     }
 
-    /// The I/Os for very many `records`. They go over the gaps between those for as long as a cloud volume would run
-    /// out of I/Os before it ran out of bytes.
+    /// The I/Os for very many `records`. They go over the gaps between those up to the size with which a cloud
+    /// volume, which limits both I/Os and bytes, ends soonest.
     pub(crate) fn dense_reads(&self, records: &[Location]) -> Vec<Read> {
-        let lacking = Vec::from_iter(records.iter().copied().filter(|it| !self.deltas().has(*it)));
-        let mut gap_bytes = BLOCK_BYTES;
-        loop {
+        let mut lacking =
+            Vec::from_iter(records.iter().copied().filter(|it| !self.deltas().has(*it)));
+        lacking.sort_unstable();
+        let over_gaps = |gap_bytes| {
             let mut reads = Vec::new();
             for (file, run) in runs(lacking.iter().copied(), gap_bytes) {
                 let starts = run.clone().step_by(ASKED_TOGETHER_BYTES as usize);
                 let bytes = starts.map(|start| start..run.end.min(start + ASKED_TOGETHER_BYTES));
                 reads.extend(bytes.map(|bytes| Read { file, bytes }));
             }
+            reads
+        };
+        let cost = |reads: &Vec<Read>| {
             let bytes: u64 = reads.iter().map(Read::cached_bytes).sum();
-            if gap_bytes >= GAP_BYTES || bytes >= reads.len() as u64 * BYTES_PER_IO {
-                return reads;
-            }
-            gap_bytes *= 2;
-        }
+            (bytes.max(reads.len() as u64 * BYTES_PER_IO), bytes)
+        };
+        let gaps = (BLOCK_BYTES..=GAP_BYTES).step_by(BLOCK_BYTES as usize);
+        gaps.map(over_gaps).min_by_key(cost).unwrap_or_default()
     }
 
     /// Has the device do `reads`, a few at a time, and returns once it has begun the last.

@@ -3,6 +3,7 @@
 mod ahead;
 mod codes;
 mod cursor;
+mod node_pages;
 mod nodes;
 mod old_blocks;
 mod read_trie;

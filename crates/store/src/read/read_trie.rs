@@ -10,6 +10,9 @@ use crate::{Cursor, Error, Result};
 /// Room for the leaves that a sketch asks for, so that their list does not grow four times.
 const ROOM_BYTES: usize = 1024;
 
+/// A page with two slots, or two accounts without storage, is smaller than this.
+const SMALL_PAGE_BYTES: u64 = 320;
+
 impl ReadTrie for Cursor<'_> {
     type Error = Error;
 
@@ -32,5 +35,9 @@ impl ReadTrie for Cursor<'_> {
             leaves.len() <= most
         })?;
         Ok(are_few.then_some(leaves))
+    }
+
+    fn seems_large(&mut self, tree: Tree, path: &Path) -> Result<bool> {
+        Ok(self.trail(tree)?.cold_page_bytes(path) > SMALL_PAGE_BYTES)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{BlockRef, Header, TrustedHeader};
-use larkspur_trie::{Tree, VerifiedNodes};
+use larkspur_trie::VerifiedNodes;
 use parking_lot::RwLock;
 
 use super::OldBlocks;
@@ -15,7 +15,6 @@ use super::sharing::{Sharing, Sources};
 use super::view::View;
 use crate::files::{LogPosition, Name};
 use crate::index::{Version, Walk};
-use crate::pages::RawPage;
 use crate::scrub::Extent;
 use crate::shared::Shared;
 use crate::{
@@ -279,14 +278,6 @@ impl Reader {
     /// The [`code`](Self::code) for each of `hashes`, and faster if they are small.
     pub fn codes(&self, hashes: &[B256]) -> impl Iterator<Item = Result<Option<Bytes>>> {
         self.shared.codes(hashes)
-    }
-
-    /// Has the device start on the pages at or above these paths, unless they seem to be cached.
-    pub fn prefetch(&self, places: impl Iterator<Item = (Tree, larkspur_trie::Path)>) {
-        let index = self.shared.index.read();
-        let pages = Vec::from_iter(places.filter_map(|(tree, path)| index.page_above(tree, &path)));
-        drop(index);
-        RawPage::prefetch(&self.shared.log, pages.into_iter());
     }
 
     /// Makes every write that has returned durable. The writer may go on meanwhile.

@@ -92,6 +92,17 @@ impl<'a> Trail<'a> {
         }
     }
 
+    /// The size of the page at exactly `path`, in a store that has had to read its device. Otherwise zero.
+    pub(super) fn cold_page_bytes(&mut self, path: &Path) -> u64 {
+        if self.shared.log.cold_reads() == 0 {
+            return 0;
+        }
+        match self.descend(path) {
+            (at, Cell::Page { stored, .. }) if at == *path => stored.base().bytes(),
+            _ => 0,
+        }
+    }
+
     pub(super) fn find(&mut self, path: &Path) -> Result<Place<'_>> {
         if self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
             let mut raw = RawPage::default();

@@ -12,6 +12,9 @@ use crate::position::Step;
 use crate::write::{Changes, Durability, Layout};
 use crate::{Error, Result, RoomNeeded};
 
+/// A block of 4,000 changes is a sixteenth of the largest.
+const USUAL_BLOCK_DIVISOR: u64 = 16;
+
 impl Store {
     /// Compacts until a heal from the head to block `number` is likely to fit, under the size limit and on
     /// the disk. Once it has begun, the garbage in the head's files has to stay with them.
@@ -20,10 +23,26 @@ impl Store {
         let Some(head) = self.head() else { return Ok(true) };
         let blocks = number.saturating_sub(head.number);
         let bytes = blocks.saturating_mul(self.writer.options().largest_block_bytes());
-        if bytes > self.writer.options().usual_write_bytes() {
+        let is_large = bytes > self.writer.options().usual_write_bytes();
+        if is_large {
             self.drop_roots_without_room(bytes);
         }
-        self.maintenance.compact_before_heal(&mut self.writer, bytes, &go_on)?;
+        // Freeing a byte of a cold store takes reading three and writing two, so it makes room only for usual blocks. A
+        // heal writes each delta again, and what it writes more often than that can be compacted beside the base.
+        let likely_bytes =
+            (bytes / USUAL_BLOCK_DIVISOR).saturating_add(self.writer.space().delta_bytes());
+        if is_large
+            && self.log().cold_reads() > 0
+            && self.maintenance.has_disk_for(&self.writer, bytes)
+        {
+            self.maintenance.compact_before_replay(
+                &mut self.writer,
+                likely_bytes.min(bytes),
+                &go_on,
+            )?;
+        } else {
+            self.maintenance.compact_before_heal(&mut self.writer, bytes, &go_on)?;
+        }
         self.make_room_to_heal(&go_on)?;
         Ok(go_on())
     }

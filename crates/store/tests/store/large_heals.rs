@@ -178,6 +178,23 @@ fn a_store_compacts_before_a_heal_over_many_blocks_and_not_before_one_over_few()
 }
 
 #[test]
+fn a_cold_store_makes_room_for_a_heal_over_usual_blocks_and_not_over_the_largest() {
+    let (disk, mut world, ..) = before_a_heal();
+    disk.make_cold();
+    let mut store = disk.open_store(Options { slack_bytes: 400_000, ..options() }).unwrap();
+    let garbage_bytes = |store: &Store| store.reader().sizes().unwrap().garbage;
+    while garbage_bytes(&store) < 60_000 {
+        let block = world.large_block(0, 20, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    let (number, before_bytes) = (world.header().number, garbage_bytes(&store));
+    store.make_room_to_heal_to(number + 100, || true).unwrap();
+    assert_eq!(garbage_bytes(&store), before_bytes);
+    store.make_room_to_heal_to(number + 1_600, || true).unwrap();
+    assert!(garbage_bytes(&store) < before_bytes / 2, "{}", garbage_bytes(&store));
+}
+
+#[test]
 fn a_stop_ends_the_compaction_before_a_heal_at_any_step_and_the_next_start_finishes_it() {
     let (disk, mut world, ..) = before_a_heal();
     let options = Options { slack_bytes: 400_000, ..options() };

@@ -20,6 +20,7 @@ pub(crate) use self::heal::HealReply;
 pub(crate) use self::outbox::Outbox;
 pub(crate) use self::read_ahead::Reading;
 pub use self::read_ahead::{BlockRead, ReadAhead};
+pub(crate) use self::sketch::SketchStep;
 pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};

@@ -432,6 +432,7 @@ impl Peer {
         let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
         let state = if self.is_spared { &Holdings::default() } else { holdings };
         Capacity {
+            id: Default::default(),
             roots: state.roots(),
             earlier_roots: state.earlier_roots().clone(),
             blocks: holdings.whole_blocks().filter(|_| !self.is_late_with_blocks),

@@ -1,8 +1,8 @@
 //! Choosing the root that new requests name.
 //!
 //! While blocks roll the download forward, the pivot keeps up with the head, a few roots at a time.
-//! Otherwise every move leaves something to heal. So it then stays for as long as most of the peers
-//! hold it, and jumps to the newest root that most of them hold.
+//! So it does for a cold download that will need a heal anyway. Otherwise every move leaves something to heal. So it
+//! then stays for as long as most of the peers hold it, and jumps to the newest root that most of them hold.
 //!
 //! Peers vote by what they announce, with one vote for each subnet whatever its speed. A third of
 //! them can neither move the pivot nor keep it. Even a majority cannot choose a root that is about
@@ -86,7 +86,7 @@ pub(super) struct PivotInputs<'a> {
     pub healed_from: Option<&'a TrustedHeader>,
     /// How many heal passes have been cut short by a move, or have ended late.
     pub passes_lost: u32,
-    /// Whether blocks would make up for a move.
+    /// Whether blocks would make up for a move, or it would leave less to heal.
     pub may_advance: bool,
     /// About how long the download has to go.
     pub seconds_left: f64,

@@ -2,13 +2,17 @@
 //!
 //! ```text
 //!  unread ──▶ being sketched ──▶ free ◀──▶ asked for ──▶ closed
-//!                                 ▲           │
-//!                                 └─ disputed ┘
+//!               │        ▲        ▲           │
+//!               ▼        │        └─ disputed ┘
+//!             cold ──▶ warm
 //! ```
 //!
 //! A node is *sketched* before it is asked for: a job reads what the store has in its place. Nodes
 //! are taken depth first, and storage before accounts, which would open more debts. So the frontier
 //! stays small, and a pass that is cut short has finished whole subtrees.
+//!
+//! A node whose page is not cached is *cold*. It waits until the disk reads the pages of many such nodes together, and is
+//! then *warm*, as are the nodes below it (see `heal/pages.rs`).
 //!
 //! A node is *due* if a debt waits for it: it is of storage, or leads to an account that is being confirmed. Due nodes
 //! always have room to be sketched. So the others can wait for as long as there are too many debts.
@@ -31,6 +35,11 @@ const DUE_ROOM_DIVISOR: usize = 4;
 /// trie is spread over the cores.
 const NODES_PER_JOB: usize = 128;
 
+/// The disk reads between a quarter and half of the window at a time. The reads of fewer pages would seldom merge,
+/// and after more it would be idle until peers have answered for them.
+const LEAST_READ_DIVISOR: usize = 4;
+const MOST_READ_DIVISOR: usize = 2;
+
 /// Where every pass starts.
 pub(super) const ROOT: Place = (Tree::Accounts, Path::ROOT);
 
@@ -52,6 +61,9 @@ pub(super) struct Frontier {
     confirming: BTreeSet<Path>,
     /// Those that no job has been given yet.
     unread: Queue,
+    /// Those that wait for the disk to read their pages, and those whose pages it has read.
+    cold: Queue,
+    warm: Queue,
     /// Those that are sketched, and that nobody is counted on to answer.
     free: Queue,
     /// The same for disputed nodes, which cannot share a request with the others. All are taken as if they were due.
@@ -72,7 +84,12 @@ impl Frontier {
 
     /// How many are being sketched, or have been asked for.
     pub(super) fn under_way(&self) -> usize {
-        self.open.len() - self.unread.len() - self.free.len() - self.disputed.len()
+        self.sketched_count() - self.free.len() - self.disputed.len()
+    }
+
+    /// How many are being sketched, or have been.
+    fn sketched_count(&self) -> usize {
+        self.open.len() - self.unread.len() - self.cold.len() - self.warm.len()
     }
 
     pub(super) fn has_free(&self) -> bool {
@@ -81,7 +98,9 @@ impl Frontier {
 
     /// Whether the free nodes would not fill a request for `count`, and more than as many are on their way.
     pub(super) fn is_trickling(&self, count: usize) -> bool {
-        self.disputed.is_empty() && self.free.len() < count.min(self.open.len() / 2)
+        self.disputed.is_empty()
+            && self.free.len() < count.min(self.open.len() / 2)
+            && self.under_way() > 0
     }
 
     pub(super) fn has_disputed(&self) -> bool {
@@ -99,8 +118,9 @@ impl Frontier {
     /// Has accounts and their storage be taken in the order of their first bytes XOR `first_byte`. Two passes with different
     /// bytes then work on different subtrees until they have, between them, finished the least one that has both.
     pub(super) fn shuffle(&mut self, first_byte: u8) {
-        self.unread.shuffle(first_byte);
-        self.free.shuffle(first_byte);
+        for queue in [&mut self.unread, &mut self.cold, &mut self.warm, &mut self.free] {
+            queue.shuffle(first_byte);
+        }
     }
 
     pub(super) fn is_shuffled(&self) -> bool {
@@ -148,7 +168,7 @@ impl Frontier {
     pub(super) fn open(&mut self, (tree, path, node): MissingNode, leads_to_debt: bool) {
         let place = (tree, path);
         if self.open.insert(place, Open::Unsketched(node)).is_some() {
-            self.unread.remove(&place);
+            self.unqueue_unsketched(&place);
             self.free.remove(&place);
             self.disputed.remove(&place);
         }
@@ -156,6 +176,22 @@ impl Frontier {
             self.confirming.insert(path);
         }
         self.unread.insert(place, self.is_due(&place));
+    }
+
+    fn unqueue_unsketched(&mut self, place: &Place) {
+        for queue in [&mut self.unread, &mut self.cold, &mut self.warm] {
+            queue.remove(place);
+        }
+    }
+
+    /// Has an open node that is not sketched wait for its page, or go before the unread ones if that `is_read`.
+    pub(super) fn queue_for_page(&mut self, place: Place, is_read: bool) {
+        if matches!(self.open.get(&place), Some(Open::Unsketched(_))) {
+            self.unqueue_unsketched(&place);
+            let is_due = self.is_due(&place);
+            let queue = if is_read { &mut self.warm } else { &mut self.cold };
+            queue.insert(place, is_due);
+        }
     }
 
     fn is_due(&self, (tree, path): &Place) -> bool {
@@ -175,22 +211,51 @@ impl Frontier {
                 Some(node)
             }
             Open::Unsketched(_) => {
-                self.unread.remove(&place);
+                self.unqueue_unsketched(&place);
                 None
             }
         }
     }
 
-    /// The nodes for the next job to sketch, if there is room for any. Only `max_sketched` may be sketched or asked for.
-    pub(super) fn next_to_sketch(&mut self, max_sketched: usize) -> Vec<MissingNode> {
-        let room = max_sketched.saturating_sub(self.open.len() - self.unread.len());
-        let Some(spare) = room.checked_sub(NODES_PER_JOB) else { return Vec::new() };
-        let among = if spare < max_sketched / DUE_ROOM_DIVISOR { Among::Due } else { Among::All };
+    /// The unread nodes for the next job to sketch, if there is room for any. Only `max_sketched` may be past that stage.
+    pub(super) fn next_unread(&mut self, max_sketched: usize) -> Vec<MissingNode> {
+        let used = |among| self.sketched_count() + self.cold.count(among) + self.warm.count(among);
+        let Some(among) = room_for_job(used, max_sketched) else { return Vec::new() };
+        let places = self.unread.pop_first(NODES_PER_JOB, among, |_| true);
+        self.missing_at(places)
+    }
+
+    /// The same for warm nodes.
+    pub(super) fn next_warm(&mut self, max_sketched: usize) -> Vec<MissingNode> {
+        let used = |_| self.sketched_count();
+        let Some(among) = room_for_job(used, max_sketched) else { return Vec::new() };
+        let places = self.warm.pop_first(NODES_PER_JOB, among, |_| true);
+        self.missing_at(places)
+    }
+
+    /// The cold nodes whose pages the disk should read next, if a `window` has room for enough of them. The window also
+    /// has the nodes that are further on, and the `unwritten` leaves.
+    pub(super) fn next_cold(
+        &mut self,
+        window: usize,
+        unwritten: usize,
+        among: Among,
+    ) -> Vec<MissingNode> {
+        let used = self.warm.count(among) + self.free.count(among) + self.under_way() + unwritten;
+        let room = window.saturating_sub(used);
+        if room < self.cold.count(among).min(window / LEAST_READ_DIVISOR) {
+            return Vec::new();
+        }
+        let places = self.cold.pop_first(room.min(window / MOST_READ_DIVISOR), among, |_| true);
+        self.missing_at(places)
+    }
+
+    fn missing_at(&self, places: Vec<Place>) -> Vec<MissingNode> {
         let missing = |place @ (tree, path): Place| match self.open[&place] {
             Open::Unsketched(node) => (tree, path, node),
-            Open::Sketched(_) => unreachable!("an unread node has no sketch"),
+            Open::Sketched(_) => unreachable!("a node that waits for its sketch has none"),
         };
-        self.unread.pop_first(NODES_PER_JOB, among, |_| true).into_iter().map(missing).collect()
+        places.into_iter().map(missing).collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
@@ -201,7 +266,7 @@ impl Frontier {
                 dispute: None,
                 is_hurried: false,
             });
-            self.unread.remove(&place);
+            self.unqueue_unsketched(&place);
             self.free.insert(place, self.is_due(&place));
         }
     }
@@ -214,7 +279,20 @@ impl Frontier {
         }
     }
 
-    /// All open nodes that have been.
+    /// The same as a request would have it, unless it is disputed.
+    pub(super) fn undisputed(&self, place: &Place) -> Option<HealNode> {
+        match self.open.get(place)? {
+            Open::Sketched(node @ HealNode { dispute: None, .. }) => Some(node.clone()),
+            _ => None,
+        }
+    }
+
+    /// Counts a free node as asked for, until it is [released](Self::release).
+    pub(super) fn set_aside(&mut self, place: &Place) {
+        self.free.remove(place);
+    }
+
+    /// All open nodes that have been sketched.
     pub(super) fn all_sketched(&self) -> impl Iterator<Item = &Target> + Clone {
         self.open.keys().filter_map(|place| self.sketched(place))
     }
@@ -291,4 +369,12 @@ impl Frontier {
             self.disputed.insert(place, true);
         }
     }
+}
+
+/// Which nodes one more job may sketch, given how much of the room would be `used` by those.
+fn room_for_job(used: impl Fn(Among) -> usize, max_sketched: usize) -> Option<Among> {
+    if used(Among::All) + NODES_PER_JOB + max_sketched / DUE_ROOM_DIVISOR <= max_sketched {
+        return Some(Among::All);
+    }
+    (used(Among::Due) + NODES_PER_JOB <= max_sketched).then_some(Among::Due)
 }

@@ -9,6 +9,7 @@
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
 mod fellows;
+mod pages;
 mod pass;
 mod requests;
 
@@ -22,6 +23,7 @@ use larkspur_trie::{
 use larkspur_wire::PeerId;
 
 use self::fellows::Fellows;
+use self::pages::Pages;
 pub(super) use self::pass::Healed;
 use self::pass::{Pass, PassProgress, leaves_of};
 use super::debts::DebtQueue;
@@ -32,7 +34,7 @@ use super::prefetch::{PrefetchResults, Prefetcher};
 use super::ranges::Ranges;
 use crate::config::Config;
 use crate::ewma::Ewma;
-use crate::jobs::{Backlog, ReadSketches};
+use crate::jobs::{Backlog, ReadSketches, SketchStep, Sketches};
 use crate::task::{Dispute, Pivot, Place};
 
 /// A pass with more open nodes than this is limited by its bytes, and hurrying would add to them.
@@ -63,9 +65,10 @@ pub(super) enum Scope {
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
     pass: Option<Pass>,
-    /// See [`Config::max_debts`] and [`Config::max_sketched_nodes`].
+    /// See [`Config::max_debts`], [`Config::max_sketched_nodes`] and [`Config::heal_window`].
     max_debts: usize,
     max_sketched: usize,
+    window: usize,
     /// Counts all passes, so that a reply to an earlier one can be recognised.
     last_id: u64,
     wide_passes: u64,
@@ -83,7 +86,12 @@ pub(crate) struct Heal {
 impl Heal {
     pub(super) fn new(config: &Config) -> Self {
         let max_sketched = config.max_sketched_nodes();
-        Self { max_debts: config.max_debts, max_sketched, ..Self::default() }
+        Self {
+            max_debts: config.max_debts,
+            max_sketched,
+            window: config.heal_window(),
+            ..Self::default()
+        }
     }
 
     /// How many passes have begun, apart from those that only confirm debts.
@@ -112,7 +120,7 @@ impl Heal {
 
     /// Whether any node is ready to be asked for.
     pub(crate) fn has_free(&self) -> bool {
-        self.pass.as_ref().is_some_and(|pass| pass.frontier.has_free())
+        self.pass.as_ref().is_some_and(|it| it.frontier.has_free() || it.pages.kept_count() > 0)
     }
 
     /// One of the nodes that it waits for. Any `index` will do.
@@ -135,8 +143,7 @@ impl Heal {
     /// Only those debts count that this pass will see paid, so the nodes that wait are sure to get their turn.
     fn asking(&self, debts: &DebtQueue) -> Option<Among> {
         let pass = self.pass.as_ref()?;
-        let writing = pass.progress.as_ref().map_or(0, |progress| progress.written_leaves);
-        let room = self.max_debts.checked_sub(pass.unwritten_leaves + writing)?;
+        let room = self.max_debts.checked_sub(pass.pending_leaves())?;
         let coming =
             pass.frontier.under_way() as f64 * self.node_leaves.get().unwrap_or(NODE_LEAVES);
         Some(if debts.due_at(pass.pivot) + (coming as usize) < room {
@@ -190,6 +197,7 @@ impl Heal {
             scope,
             salt,
             frontier: Frontier::default(),
+            pages: Pages::default(),
             unwritten: Vec::new(),
             unwritten_leaves: 0,
             unwritten_bytes: 0,
@@ -313,22 +321,52 @@ impl Heal {
     }
 
     /// The next job that reads the store for open nodes, if there is room for one.
-    pub(super) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
+    pub(super) fn next_to_sketch(&mut self, debts: &DebtQueue) -> Option<ReadSketches> {
+        let among = self.asking(debts);
         let pass = self.pass.as_mut().filter(|pass| pass.awaited_write.is_none())?;
-        let nodes = pass.frontier.next_to_sketch(self.max_sketched);
-        (!nodes.is_empty()).then(|| ReadSketches::new(self.last_id, nodes))
+        let job = |step, nodes| Some(ReadSketches::new(self.last_id, step, nodes));
+        let warm = pass.frontier.next_warm(self.max_sketched);
+        if !warm.is_empty() {
+            return job(SketchStep::SketchAll, warm);
+        }
+        let unread = pass.frontier.next_unread(self.max_sketched);
+        if !unread.is_empty() {
+            let is_cold = pass.pages.is_cold;
+            return job(
+                if is_cold { SketchStep::SketchIndex } else { SketchStep::SketchCached },
+                unread,
+            );
+        }
+        if let Some(among) = among.filter(|_| !pass.pages.is_reading) {
+            let cold = pass.frontier.next_cold(self.window, pass.pending_leaves(), among);
+            if !cold.is_empty() {
+                pass.pages.is_reading = true;
+                return job(SketchStep::ReadPages, cold);
+            }
+        }
+        pass.pages.free_overdue(self.window, &mut pass.frontier);
+        None
     }
 
     /// Makes sketched nodes ready to be asked for, and answers those that are known.
     pub(super) fn on_sketched(
         &mut self,
-        pass: u64,
-        targets: Vec<Target>,
+        Sketches { pass, targets, needing_pages, read, .. }: Sketches,
         verified: &VerifiedNodes,
     ) -> Vec<(Place, ProvenDiff)> {
         let Some(pass) = self.pass.as_mut().filter(|_| pass == self.last_id) else {
             return Vec::new();
         };
+        for (node, page) in needing_pages {
+            pass.pages.on_needed(node, page, &mut pass.frontier);
+        }
+        if !read.is_empty() {
+            pass.pages.on_read(&read, self.window, &mut pass.frontier);
+        }
+        // Fellows are asked for what they have, and a narrow pass asks whoever is quickest.
+        let keeps_nodes = pass.scope != Scope::Held
+            && !self.is_by_hash
+            && pass.frontier.len() > MAX_HURRIED_NODES;
         let mut answers = Vec::new();
         for target in targets {
             let place = (target.tree, target.path);
@@ -342,8 +380,18 @@ impl Heal {
                 answers.push((place, diff));
             }
             pass.frontier.on_sketched(target);
+            if keeps_nodes {
+                pass.pages.keep(place, &mut pass.frontier);
+            }
         }
         answers
+    }
+
+    /// Notes who has sent these `answers`, before they are accepted.
+    pub(super) fn on_answered(&mut self, pass: u64, answers: &[(Place, ProvenDiff)], from: PeerId) {
+        if let Some(pass) = self.current(pass) {
+            answers.iter().for_each(|(place, _)| pass.pages.set_peer(place, Some(from)));
+        }
     }
 
     /// Keeps the `nodes` that came for the prefetches at `places`, and answers the open nodes among them.
@@ -377,6 +425,7 @@ impl Heal {
     pub(super) fn give_up_small_trees(&mut self, debts: &mut DebtQueue) {
         let Some(pass) = &mut self.pass else { return };
         for account in pass.frontier.close_small_trees() {
+            pass.pages.on_closed(&(Tree::Storage(account), Path::ROOT));
             debts.add_range(account, Span::ALL);
         }
     }
@@ -398,6 +447,7 @@ impl Heal {
         else {
             return self.known.insert(id, place, diff.known);
         };
+        let page = pass.pages.on_closed(&place);
         if place == ROOT {
             self.prefetcher.on_root_served();
         }
@@ -441,6 +491,9 @@ impl Heal {
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             let leads_to_debt = tree == Tree::Accounts && debts.is_confirming(path.span());
             pass.frontier.open((tree, path, node), leads_to_debt);
+            if let Some(page) = page {
+                pass.pages.on_needed((tree, path), page, &mut pass.frontier);
+            }
             self.prefetcher.on_opened((tree, path));
         }
         if let Some(ranges) = ranges.filter(|_| scope >= Scope::Downloaded) {

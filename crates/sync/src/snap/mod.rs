@@ -198,11 +198,12 @@ impl SnapSync {
 
     /// The next job that reads the store for the heal pass, if there is one.
     pub(crate) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
-        self.heal.next_to_sketch()
+        self.heal.next_to_sketch(&self.debts)
     }
 
-    pub(crate) fn on_sketched(&mut self, Sketches { pass, targets, .. }: Sketches) {
-        let known = self.heal.on_sketched(pass, targets, &self.sharing.nodes);
+    pub(crate) fn on_sketched(&mut self, sketches: Sketches) {
+        let pass = sketches.pass;
+        let known = self.heal.on_sketched(sketches, &self.sharing.nodes);
         self.accept_diffs(pass, known);
     }
 

@@ -71,6 +71,11 @@ impl SnapSync {
         NewWrite { change: Change::ReadDebts { most, are_doubted }, bytes: 0, pivot: None }
     }
 
+    /// Whether leaves from before the pivot wait for a heal.
+    pub(crate) fn has_stale(&self) -> bool {
+        self.has_stale
+    }
+
     /// Leaves what has been downloaded before this pivot to the pass over everything.
     pub(crate) fn skip_early_heal(&mut self) {
         self.has_stale = false;

@@ -87,6 +87,7 @@ impl SnapSync {
         for (target, diff) in reply.disputed {
             self.heal.dispute(pass, &target, Dispute { peer: from, diff });
         }
+        self.heal.on_answered(pass, &reply.proven, from);
         self.accept_diffs(pass, reply.proven)
     }
 

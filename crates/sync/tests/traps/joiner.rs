@@ -126,6 +126,8 @@ pub(crate) struct Joiner {
     pub was_stale: bool,
     ready: Option<Ready>,
     pub disk_stalled: bool,
+    /// Whether the [invariant](Self::assert_invariant) is checked after each write, which reads the whole state.
+    pub checks_each_write: bool,
     /// While this is set, jobs that read the store for a heal are put here and not run.
     pub held_sketches: Option<Vec<Job>>,
     /// The same for jobs that read the pages of a block.
@@ -173,6 +175,7 @@ impl Joiner {
             was_stale: false,
             ready: None,
             disk_stalled: false,
+            checks_each_write: true,
             held_sketches: None,
             held_reads: None,
             sent: None,
@@ -552,7 +555,7 @@ impl Joiner {
                     Err(Error::Full) => return self.on_full_disk(),
                     event => event.unwrap(),
                 };
-                if matches!(event, Event::Written(_)) {
+                if self.checks_each_write && matches!(event, Event::Written(_)) {
                     self.assert_invariant(chain);
                 }
                 self.handle(event);

@@ -77,7 +77,9 @@ impl<R: ReadTrie, F: FnMut() -> bool> Walk<'_, R, F> {
             if theirs.is_none() && !below.is_empty() {
                 return self.open(path);
             }
-            if self.add_leaves(path, FEW_CHANGED_LEAVES)? {
+            if !self.trie.seems_large(self.tree, &path)?
+                && self.add_leaves(path, FEW_CHANGED_LEAVES)?
+            {
                 return Ok(());
             }
         }

@@ -47,6 +47,11 @@ impl Fingerprints {
         out
     }
 
+    /// Decodes only their path.
+    pub fn path_in(mut input: &[u8]) -> Result<Path, Malformed> {
+        take_path(&Path::ROOT, &mut input)
+    }
+
     /// Decodes all of `input`.
     pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
         let path = take_path(&Path::ROOT, &mut input)?;

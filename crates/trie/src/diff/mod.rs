@@ -32,6 +32,11 @@ pub trait ReadTrie {
         path: &Path,
         most: usize,
     ) -> Result<Option<Leaves>, Self::Error>;
+
+    /// Whether `path` probably has more than a few leaves under it, and counting them might take a read of the disk.
+    fn seems_large(&mut self, _tree: Tree, _path: &Path) -> Result<bool, Self::Error> {
+        Ok(false)
+    }
 }
 
 /// A subtree as a list of disjoint parts in ascending order. Every other key under it is absent.

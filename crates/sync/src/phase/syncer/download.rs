@@ -186,20 +186,40 @@ impl Syncer {
         (is_ending || self.most_blocks_behind() == 1).then_some(first..u64::MAX)
     }
 
-    /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
+    /// Whether the download has been rolled forward to its pivot, and could be to a newer one or should move without that.
     fn may_advance_pivot(&self, lead_bytes: f64, context: Context<'_>) -> bool {
-        let Some(pivot) = self.snap.pivot().filter(|_| self.roller.is_on()) else { return false };
+        let Some(pivot) = self.snap.pivot() else { return false };
         let next = pivot.number.saturating_add(1);
+        let lacks_blocks = !self.roller.is_on() || first_block_offered(next, context).is_none();
+        if lacks_blocks && !self.snap.is_sharing() {
+            return self.advances_without_blocks(pivot, lead_bytes, context);
+        }
         // A roll that outlasted the download would keep the join waiting.
         // One that waits for the disk's reads would only leave those until later.
         let roll_time = if self.reads_ahead() { Duration::ZERO } else { self.roller.last_time() };
         let roll_bytes = context.peers.total_rate() * roll_time.as_secs_f64();
         let is_old = context.chain.headers().is_old(pivot.number);
-        self.roller.has_reached(pivot.number)
+        self.roller.is_on()
+            && self.roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
             && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
             && (first_block_offered(next, context) == Some(next)
                 || (self.snap.is_sharing() && context.chain.blocks().contains(next)))
+    }
+
+    /// Whether a cold download that is not rolled forward needs a heal anyway, and could leave its `pivot` now. Its pages
+    /// then miss half as many changes as if it stayed, and each change costs a read of the disk.
+    fn advances_without_blocks(&self, pivot: Pivot, lead_bytes: f64, context: Context<'_>) -> bool {
+        let Context { chain, peers, unix_ms, .. } = context;
+        let left_ms = 1000.0 * self.snap.free_bytes() / peers.total_rate().max(1.0);
+        let end_ms = unix_ms.saturating_add(left_ms as u64);
+        let header = chain.headers().get(pivot.number);
+        let ends_without_heal = !self.snap.has_stale()
+            && (header.is_some_and(|it| self.freshness.admits(it, end_ms))
+                || first_block_offered(pivot.number.saturating_add(1), context).is_some());
+        self.held.is_cold_download
+            && !ends_without_heal
+            && self.snap.can_change_pivot(lead_bytes, chain.headers().is_old(pivot.number))
     }
 
     /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.

@@ -23,6 +23,13 @@ impl Queue {
         self.places.len()
     }
 
+    pub(super) fn count(&self, among: Among) -> usize {
+        match among {
+            Among::Due => self.due.len(),
+            Among::All => self.places.len(),
+        }
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.places.is_empty()
     }

@@ -4,6 +4,7 @@ use larkspur_store::Gaps;
 use larkspur_trie::{HealedSpan, Span, Tree};
 
 use super::fellows::Fellows;
+use super::pages::Pages;
 use super::{MAX_HURRIED_NODES, Scope};
 use crate::snap::frontier::Frontier;
 use crate::snap::picker::without;
@@ -18,6 +19,7 @@ pub(super) struct Pass {
     /// before the pivot's root exists.
     pub salt: u8,
     pub frontier: Frontier,
+    pub pages: Pages,
     /// Healed leaves that gather while the last ones are being written, their count and their size.
     pub unwritten: Vec<HealedSpan>,
     pub unwritten_leaves: usize,
@@ -61,6 +63,11 @@ impl Pass {
             return without(Gaps::all(), open);
         }
         without(Gaps::all(), open.next().map(|it| Span { first: it.first, ..Span::ALL }))
+    }
+
+    /// How many healed leaves wait for their write, or are in it.
+    pub(super) fn pending_leaves(&self) -> usize {
+        self.unwritten_leaves + self.progress.as_ref().map_or(0, |it| it.written_leaves)
     }
 
     pub(super) fn add_healed(&mut self, spans: impl IntoIterator<Item = HealedSpan>) {

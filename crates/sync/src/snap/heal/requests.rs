@@ -19,6 +19,10 @@ const NODE_BYTES: f64 = 500.0;
 /// Servers look up no more paths than this for one request. An answer that ends far short is a failure.
 const MAX_HURRIED_PATHS: usize = 1024;
 
+/// A request has at most one part in this many of the window in pages that its peer has not read for us yet. The pages of
+/// one read of our disk are then spread over several peers' disks.
+const REQUESTS_IN_WINDOW: usize = 12;
+
 impl Heal {
     /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
     /// It hands them out in small pieces, unless replies queue: more messages would then only add to the queue.
@@ -34,14 +38,22 @@ impl Heal {
         let may_waste = is_hurried && peer.spare_bytes > 0;
         let piece = if may_waste { peer.hurried_bytes } else { size };
         let (count, each) = fit(&self.node_bytes, peer, piece);
-        if peer.gathers && pass.frontier.is_trickling(count) {
+        let mut nodes = pass.pages.take(peer.id, count, &pass.frontier);
+        if nodes.is_empty() && peer.gathers && pass.frontier.is_trickling(count) {
             return None;
         }
-        let mut nodes = pass.take_new_to_fellows(count, among, debts);
-        if nodes.is_empty() {
-            nodes =
-                pass.frontier.take(count, among, |place| !self.prefetcher.asked().contains(place));
+        let is_unasked = |place: &Place| !self.prefetcher.asked().contains(place);
+        let mut room = count - nodes.len();
+        if pass.pages.is_cold {
+            room = room.min(self.window / REQUESTS_IN_WINDOW);
         }
+        let mut more = pass.take_new_to_fellows(room, among, debts);
+        if more.is_empty() && nodes.is_empty() {
+            more = pass.frontier.take(room, among, is_unasked);
+        } else if more.is_empty() {
+            more = pass.frontier.take_undisputed(room, among, is_unasked);
+        }
+        nodes.append(&mut more);
         if nodes.is_empty() {
             return if may_waste && peer.takes_prefetches {
                 self.take_prefetches(peer)
@@ -125,7 +137,10 @@ impl Heal {
 
     pub(in crate::snap) fn release(&mut self, pass: u64, nodes: &[HealNode]) {
         if let Some(pass) = self.current(pass) {
-            nodes.iter().for_each(|node| pass.frontier.release(node));
+            for node in nodes {
+                pass.pages.set_peer(&node.place(), None);
+                pass.frontier.release(node);
+            }
         }
     }
 
