@@ -61,6 +61,8 @@ pub struct Config {
     pub unwritten_bytes: usize,
     /// All memory of the machine or container. A larger state cannot be in the page cache.
     pub machine_bytes: u64,
+    /// What trading brings a joiner of such a state, in bytes a second. With faster servers it trades nothing.
+    pub cold_trade_rate: f64,
     /// The most memory that recent blocks take.
     pub block_cache_bytes: usize,
     /// The room on the disk for blocks that wait for an earlier one. See
@@ -98,6 +100,8 @@ impl Config {
             checkpoint_interval: Duration::from_secs(2),
             unwritten_bytes: usize::MAX,
             machine_bytes: u64::MAX,
+            // A quarter of a cloud volume's bytes.
+            cold_trade_rate: 32e6,
             // A window of 128 blocks with 10,000 changes each nearly fits.
             block_cache_bytes: 96 << 20,
             saved_blocks_bytes: larkspur_store::Options::default().saved_blocks_bytes(),

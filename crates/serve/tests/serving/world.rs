@@ -163,12 +163,12 @@ pub(crate) fn verified(root: B256, span: Span, response: Response) -> Proven {
     verify_accounts(root, span, &accounts, &inline, slots, &proof).unwrap()
 }
 
-fn header(number: u64, parent: B256, root: B256) -> TrustedHeader {
+pub(crate) fn header(number: u64, parent: B256, root: B256) -> TrustedHeader {
     let header = Header { network: 1, number, parent, root, ..Header::default() };
     TrustedHeader::vouched(header, header.hash())
 }
 
-fn hashed_keys(count: u64) -> Vec<B256> {
+pub(crate) fn hashed_keys(count: u64) -> Vec<B256> {
     let mut keys: Vec<_> = (0..count).map(|number| keccak256(number.to_be_bytes())).collect();
     keys.sort();
     keys

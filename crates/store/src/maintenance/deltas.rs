@@ -23,6 +23,9 @@ const FOLD_COST: u64 = 28;
 /// With less room than an 84th of the store, about half of the deltas would not fit even so, and nothing is folded.
 const LEAST_ROOM_DIVISOR: u64 = 3 * FOLD_COST;
 
+/// Folding waits for answers until deltas have grown by a sixteenth. At 1,000 changes a second that is longer than a join.
+const WAITING_DIVISOR: u64 = 16;
+
 /// Warming begins when an eighth of the room is free, so that it does not read again what each write has pushed out.
 const FREE_ROOM_DIVISOR: usize = 8;
 
@@ -95,12 +98,25 @@ pub(super) struct Folding {
     /// The size of the deltas, and the log's count of cold reads, at the end of the last step of maintenance.
     delta_bytes: u64,
     cold_reads: u64,
+    /// The size of the deltas when maintenance last had the device to itself, and nothing to compact.
+    caught_up_bytes: u64,
 }
 
 impl Folding {
     pub(super) fn new(writer: &Writer) -> Self {
         let delta_bytes = writer.space().delta_bytes();
-        Self { credit_bytes: 0, delta_bytes, cold_reads: writer.shared().log.cold_reads() }
+        let cold_reads = writer.shared().log.cold_reads();
+        Self { credit_bytes: 0, delta_bytes, cold_reads, caught_up_bytes: delta_bytes }
+    }
+
+    pub(super) fn on_caught_up(&mut self) {
+        self.caught_up_bytes = self.delta_bytes;
+    }
+
+    /// Whether it may leave the device to answers.
+    pub(super) fn can_wait(&self, writer: &Writer) -> bool {
+        let grown_bytes = writer.space().delta_bytes().saturating_sub(self.caught_up_bytes);
+        grown_bytes <= self.caught_up_bytes / WAITING_DIVISOR
     }
 
     /// Credits it for the writes since the last step, if pages have been read from the device meanwhile.
@@ -114,7 +130,8 @@ impl Folding {
     }
 
     pub(super) fn end_step(&mut self, writer: &Writer) {
-        *self = Self { credit_bytes: self.credit_bytes, ..Self::new(writer) };
+        self.delta_bytes = writer.space().delta_bytes();
+        self.cold_reads = writer.shared().log.cold_reads();
     }
 
     /// Whether deltas have outgrown their room, and it has credit.

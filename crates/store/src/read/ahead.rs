@@ -6,12 +6,10 @@
 //!
 //! All of this only fills the page cache. It reports no error, and every record is checked when it is used.
 
-use std::ops::Range;
-
 use alloy_primitives::B256;
 use alloy_primitives::map::{HashMap, HashSet};
 use larkspur_chain::BlockChanges;
-use larkspur_trie::{Path, Span, Tree, nibble};
+use larkspur_trie::{Path, Span, Tree};
 
 use super::Reader;
 use crate::files::{Extent, Location};
@@ -44,9 +42,6 @@ const DEPTH_ALONE: usize = 8;
 
 /// A page of up to this size is read whole. Its table and a section would take about as many sectors.
 const WHOLE_PAGE_BYTES: u64 = 10 << 10;
-
-/// Sections that end within this many bytes of their page's start are read with its table, which saves an I/O.
-const ONE_READ_BYTES: usize = 16 << 10;
 
 /// Larger blocks are not read ahead. The page cache might not keep their pages, and the writer reads those on all cores.
 const MAX_CHANGED_KEYS: usize = 12_000;
@@ -149,9 +144,9 @@ impl Reader {
 
         let is_large = |page: &IndexedPage| page.stored.base().bytes() > WHOLE_PAGE_BYTES;
         let mut fronts = Vec::with_capacity(pages.len());
-        for (page, span) in &pages {
+        for (page, _) in &pages {
             let base = Extent::of(page.stored.base());
-            fronts.push(if is_large(page) { base.part(first_part(page, span)) } else { base });
+            fronts.push(if is_large(page) { base.part(OpenPage::FRONT) } else { base });
             let delta = page.stored.delta().filter(|delta| !log.deltas().has(*delta));
             fronts.extend(delta.map(Extent::of));
         }
@@ -166,15 +161,6 @@ impl Reader {
         let accounts = keys.partition_point(|(tree, _)| *tree == Tree::Accounts);
         PartsRead::Share(stored_accounts as f64 / accounts as f64)
     }
-}
-
-/// What is read first of a large `page`: its table, and the sections for `span` too if those are likely to be near it.
-fn first_part(page: &IndexedPage, span: &Span) -> Range<usize> {
-    let bytes = page.stored.base().bytes() as usize;
-    // Its sixteen sections are about equally large, and one more allows for chance.
-    let sections = usize::from(nibble(&span.last, page.path.depth().min(63))) + 2;
-    let end = bytes.min(OpenPage::FRONT.end + bytes * sections / 16);
-    if end <= ONE_READ_BYTES { 0..end } else { OpenPage::FRONT }
 }
 
 /// The keys that `blocks` change, ascending, unless there are too many.

@@ -119,6 +119,27 @@ fn answers_that_never_end_do_not_keep_deltas_from_being_folded() {
     assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
 }
 
+#[test]
+fn folding_waits_for_answers_until_the_deltas_have_grown_by_a_sixteenth() {
+    let written = |has_answers: bool| {
+        let disk = SimFs::cold();
+        let mut store = young(&disk, options(1 << 30));
+        age(&mut store, 2_400);
+        store.close().unwrap();
+        let mut store = disk.open_store(options(OTHER_BYTES + 120_000)).unwrap();
+        let before = disk.traffic().written_bytes;
+        for first in (0..80).step_by(BLOCK_SLOTS as usize) {
+            if has_answers {
+                store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
+            }
+            commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[2; 32])]);
+        }
+        disk.traffic().written_bytes - before
+    };
+    let (beside_answers, alone) = (written(true), written(false));
+    assert!(beside_answers < alone / 2, "{beside_answers} and {alone}");
+}
+
 fn is_delta(record: &Record) -> bool {
     matches!(record.holds(), Holds::Leaves(Tree::Storage(_), _)) && record.at.len() < 3_000
 }

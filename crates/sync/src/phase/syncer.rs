@@ -18,6 +18,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::VerifiedNodes;
 use larkspur_wire::Reputation;
 
+use self::convoy::Convoy;
 use self::proofs::SavedProofs;
 use self::replay::Gathering;
 use super::block_pace::BlockPace;
@@ -105,8 +106,7 @@ pub(crate) struct Syncer {
     gathering: Gathering,
     /// See [`Config::merged_bytes`].
     merged_bytes: usize,
-    /// See [`Config::machine_bytes`].
-    machine_bytes: u64,
+    convoy: Convoy,
     pace: BlockPace,
     root_interval: Duration,
     /// How long peers hold a root.
@@ -171,7 +171,7 @@ impl Syncer {
             gathering: Gathering::new(follower.patience().usual()),
             follower,
             merged_bytes: config.merged_bytes(),
-            machine_bytes: config.machine_bytes,
+            convoy: Convoy::new(config),
             pace: BlockPace::default(),
             root_interval: config.network.root_interval,
             window: config.network.root_interval * config.network.retained_roots,

@@ -1,0 +1,54 @@
+//! Joiners of a state that is larger than their memory, whose servers are fast enough without any trade.
+//!
+//! Such a joiner would have to read from its disk all that it passes on. So they trade nothing, and go through the keys
+//! side by side: what a server has read for one of them is then still cached for the others.
+//! See journal/cold-joiners-in-a-convoy.md.
+
+use larkspur_wire::Cells;
+
+use super::Syncer;
+use crate::config::Config;
+use crate::crowd::Source;
+use crate::peers::{Peer, Peers};
+
+/// A convoy goes on until its servers give this share of the rate at which it began. They are that much slower for a while
+/// when they send code, and each return to trading costs a heal pass.
+const LEAVING_SHARE: f64 = 0.25;
+
+/// A fellow that is less than this far ahead is left there, since a server's cache lasts about as long.
+const SLACK_SECONDS: f64 = 1.0;
+
+/// See [`Config::machine_bytes`] and [`Config::cold_trade_rate`].
+#[derive(Debug)]
+pub(super) struct Convoy {
+    machine_bytes: u64,
+    trade_rate: f64,
+}
+
+impl Convoy {
+    pub(super) fn new(config: &Config) -> Self {
+        Self { machine_bytes: config.machine_bytes, trade_rate: config.cold_trade_rate }
+    }
+}
+
+impl Syncer {
+    /// Whether the download is quicker in a convoy than by trading.
+    pub(super) fn is_better_in_convoy(&self, peers: &Peers) -> bool {
+        let account_bytes = self.snap.accounts().total_bytes().unwrap_or(0.0) as u64;
+        let share = if self.snap.is_sharing() { 1.0 } else { LEAVING_SHARE };
+        account_bytes.max(self.snap.stored_bytes()) > self.convoy.machine_bytes
+            && peers.measured_rate(Source::Server) >= self.convoy.trade_rate * share
+    }
+
+    /// Catches up with the fellow that is furthest ahead, and returns the cell of accounts that is asked for next.
+    pub(crate) fn keep_convoy(&mut self, peers: &Peers) -> Option<u16> {
+        if !self.is_better_in_convoy(peers) {
+            return None;
+        }
+        let fellows = peers.all().filter(|peer| peer.is_joining()).filter_map(Peer::stock);
+        let places = fellows.filter_map(|stock| stock.place());
+        let keys = places.map(|cell| Cells::span(cell..cell + 1).first);
+        self.snap.skip_accounts_to(keys, peers.total_rate() * SLACK_SECONDS);
+        self.snap.accounts().next_key().map(|key| Cells::number(&key))
+    }
+}
