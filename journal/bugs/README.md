@@ -452,6 +452,7 @@ The limits on disk and memory, and a full disk.
 - [A clean restart after a large deletion cost the held roots before it](room/restart-after-a-deletion.md)
 - [The flat size of a destroyed tree could be off by more than a percent](room/sample-misses-by-a-percent.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](room/saved-blocks-pass-the-bound.md)
+- [A store that had followed for long kept no old blocks](room/garbage-displaces-old-blocks.md)
 - [The scrub kept deleted files open, and filled the disk](room/scrub-keeps-deleted-files-open.md)
 - [Accounts that let go of a shared code made every node drop its held roots](room/shared-code-drops-roots.md)
 - [Contracts that lost most of their slots kept the folder over its limit](room/shrunken-storage-keeps-its-room.md)

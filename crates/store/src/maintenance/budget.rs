@@ -15,10 +15,13 @@ use crate::{DiskUse, Result};
 /// reach the size limit would give up all of them, and gain next to nothing.
 const HELD_DIVISOR: u64 = 8;
 
-/// Old blocks take at most a 32nd of the flat size, which routine compaction leaves free under the size limit.
+/// Old blocks take at most a 32nd of the flat size.
 /// An opening in a large heal, in a replay or after damage reads them all, so they also take no more than this.
 const OLD_BLOCKS_DIVISOR: u64 = 32;
 const MAX_OLD_BLOCKS_BYTES: u64 = 512 << 20;
+
+/// They leave room for an eighth of the live records in garbage. With less, compaction would work much harder for them.
+const LEAST_GARBAGE_DIVISOR: u64 = 8;
 
 impl Maintenance {
     /// The size of the store's files but for the undo log, and the bound on it.
@@ -178,14 +181,21 @@ impl Maintenance {
         limit_bytes.saturating_sub(self.with_needs(writer, bytes - self.reserve.bytes()))
     }
 
-    /// What old blocks may take. They make way before anything is compacted harder for them.
+    /// What old blocks may take. Under the size limit they outrank garbage, since that fills all room in a store
+    /// that has followed for long. Of the disk they get only what is spare.
     pub(super) fn room_for_old_blocks(&self, writer: &Writer) -> u64 {
         let DiskUse { bytes, limit_bytes, .. } = self.disk_use(writer);
         let free_bytes = writer.shared().log.folder().free_bytes().unwrap_or(u64::MAX);
         let other_bytes = bytes.saturating_sub(writer.shared().blocks.extra_bytes());
-        let wanted_bytes = other_bytes.saturating_add(self.with_needs(writer, 0).saturating_mul(2));
-        let room_bytes = limit_bytes.min(bytes.saturating_add(free_bytes));
-        (room_bytes.saturating_sub(wanted_bytes))
+        let kept_bytes = self.with_needs(writer, 0).saturating_mul(2);
+        let spare_garbage_bytes = garbage_bytes(writer)
+            .saturating_sub(writer.space().live_bytes() / LEAST_GARBAGE_DIVISOR);
+        let under_limit_bytes = limit_bytes
+            .saturating_sub(other_bytes)
+            .saturating_sub(kept_bytes.saturating_sub(spare_garbage_bytes));
+        let on_disk_bytes = bytes.saturating_add(free_bytes).saturating_sub(other_bytes);
+        under_limit_bytes
+            .min(on_disk_bytes.saturating_sub(kept_bytes))
             .min(writer.meta().stored_bytes / OLD_BLOCKS_DIVISOR)
             .min(MAX_OLD_BLOCKS_BYTES)
     }

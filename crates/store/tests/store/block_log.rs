@@ -13,7 +13,7 @@ use larkspur_store::{
 use larkspur_trie::EMPTY_ROOT;
 
 use crate::crashes::{CRASHES, ERRORS, crashed, is_log, without_unsynced};
-use crate::layout::next_header;
+use crate::layout::{change, commit, key, next_header};
 use crate::validator::signed;
 use crate::world::{self, in_case};
 
@@ -602,6 +602,39 @@ fn a_larger_state_leaves_room_for_more_blocks_which_outlast_a_restart_and_make_w
     disk.set_capacity(Some(used_bytes as u64 + 100_000));
     store.maintain().unwrap();
     assert!(size(&disk) <= options().block_log_bytes() && kept(&store) >= 5);
+}
+
+#[test]
+fn a_store_whose_garbage_has_reached_the_size_limit_still_keeps_old_blocks() {
+    let options = Options {
+        retained_roots: 1,
+        file_bytes: 50_000,
+        slack_bytes: 400_000,
+        ..Options::default()
+    };
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let account = |number: u64| key(number % 500);
+    for number in 0..500 {
+        commit(&mut store, [change(account(number), (0..150).map(key), &[0xff; 32])]);
+    }
+    // A file that a backup shares is compacted only near the size limit.
+    store.reader().clone_to(Path::new("/backup")).unwrap();
+    let chain = Chain::new(200);
+    let mut least_room_bytes = u64::MAX;
+    for number in 0..=200 {
+        let changed = (0..2).map(|it| account(7 * (2 * number + it)));
+        commit(
+            &mut store,
+            changed.map(|it| change(it, (0..150).map(key), &[number as u8 | 1; 32])),
+        );
+        store.reader().save_blocks(&chain.blocks([number])).unwrap();
+        let used = store.reader().disk_use().unwrap();
+        least_room_bytes = least_room_bytes.min(used.limit_bytes.checked_sub(used.bytes).unwrap());
+    }
+    assert!(least_room_bytes < options.slack_bytes, "{least_room_bytes} bytes were left");
+    let extra_bytes = size(&disk).saturating_sub(options.block_log_bytes());
+    assert!(extra_bytes > store.stored_bytes() / 64, "{extra_bytes} bytes of old blocks");
 }
 
 #[test]
