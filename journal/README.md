@@ -123,6 +123,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [How many blocks go into one write](blocks-in-one-write.md)
 - [Blocks from before the window](old-blocks.md)
 - [Coming back: missed blocks in one pass, and not a heal](coming-back.md)
+- [Staying back: a cold store compacts between blocks](staying-back.md)
 - [A replay writes on trial, so a wrong block costs no held root](a-replay-on-trial.md)
 - [Trying to break the last changes of 0.4.0](breaking-the-last-changes-of-0.4.0.md)
 - [A node confirms only the blocks that it has checked](confirming-only-what-was-checked.md)

@@ -83,6 +83,7 @@ impl Compaction {
         self.gathered.clear();
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
             let pages = self.next_pages(writer, bytes - changes.records.len() as u64, gathers);
+            self.prefetch(writer, &pages);
             let groups = groups(&pages, writer.options());
             let move_pages = |pages: &&[IndexedPage]| self.move_pages(writer, pages);
             // Each thread's heap would keep about as much as one write moves.
@@ -193,6 +194,16 @@ impl Compaction {
         self.has(&page.stored.base()) || self.gathered.contains(&(page.tree, page.path))
     }
 
+    /// Has the device read all that moving `pages` needs, in few I/Os. A file's live deltas have much garbage between them.
+    fn prefetch(&self, writer: &Writer, pages: &[IndexedPage]) {
+        let log = &writer.shared().log;
+        let bases = pages.iter().filter(|page| self.moves_base_of(page)).map(|it| it.stored.base());
+        let records = Vec::from_iter(bases.chain(pages.iter().filter_map(|it| it.stored.delta())));
+        if !log.seems_cached(records.iter().copied()) {
+            log.prefetch_in_turn(&log.dense_reads(&records));
+        }
+    }
+
     fn move_held(&mut self, writer: &Writer, bytes: u64, out: &mut Changes) -> Result<()> {
         let shared = writer.shared();
         let held = self.held.get_or_insert_with(|| {
@@ -222,11 +233,8 @@ impl Compaction {
             pages.iter().partition(|page| self.moves_base_of(page));
         let deltas = others.iter().filter_map(|page| page.stored.delta());
         // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
-        let records = whole.iter().flat_map(|page| page.stored.records()).chain(deltas.clone());
+        let records = whole.iter().flat_map(|page| page.stored.records()).chain(deltas);
         out.records.reserve(records.map(|record| record.bytes() as usize).sum());
-        if !shared.log.seems_cached(deltas.clone()) {
-            shared.log.prefetch(deltas);
-        }
         for page in &others {
             out.renew_delta(&shared.log, page)?;
         }

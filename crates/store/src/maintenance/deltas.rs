@@ -103,10 +103,15 @@ impl Folding {
         Self { credit_bytes: 0, delta_bytes, cold_reads: writer.shared().log.cold_reads() }
     }
 
+    /// Whether pages have been read from the device since the last step of maintenance.
+    pub(super) fn has_read_device(&self, writer: &Writer) -> bool {
+        writer.shared().log.cold_reads() > self.cold_reads
+    }
+
     /// Credits it for the writes since the last step, if pages have been read from the device meanwhile.
     pub(super) fn begin_step(&mut self, writer: &Writer) {
         let space = writer.space();
-        if writer.shared().log.cold_reads() > self.cold_reads {
+        if self.has_read_device(writer) {
             let earned_bytes = FOLD_COST * space.delta_bytes().saturating_sub(self.delta_bytes);
             let most_bytes = earned_bytes.max(space.compacted_together_bytes(writer.options()));
             self.credit_bytes = (self.credit_bytes + earned_bytes as i64).min(most_bytes as i64);

@@ -1,7 +1,8 @@
 //! Giving space back, and keeping the next opening short.
 //!
 //! All of it runs on the writer's thread, in steps: one after each write, sized to keep up with it,
-//! and more while there is nothing to write. Nothing here changes what any version reads.
+//! and more while there is nothing to write. A store whose blocks wait for its device compacts only then, as long as it
+//! has room. Nothing here changes what any version reads.
 
 mod bound;
 mod budget;
@@ -48,6 +49,8 @@ pub(crate) struct Maintenance {
     large_write_bytes: u64,
     /// Whether the writer is between the pieces of a large block.
     writes_large_block: bool,
+    /// Whether the last step has left compaction to one that follows no write.
+    has_put_off_compaction: bool,
     /// The size of the snapshot of the base that was last pinned.
     pinned_snapshot_bytes: u64,
 }
@@ -78,6 +81,7 @@ impl Maintenance {
             head: log.end().file,
             large_write_bytes: 0,
             writes_large_block: false,
+            has_put_off_compaction: false,
             pinned_snapshot_bytes: log
                 .folder()
                 .open(Name::BaseSnapshot)?
@@ -95,11 +99,15 @@ impl Maintenance {
     }
 
     /// Has the next step keep up only with the writes from now on.
-    pub(crate) fn skip_step(&mut self, writer: &Writer) {
+    fn skip_step(&mut self, writer: &Writer) {
         let written_bytes = writer.written_bytes() - self.written_bytes;
         self.changed_bytes = self.changed_bytes.saturating_add(written_bytes);
         self.written_bytes = writer.written_bytes();
         self.folding.end_step(writer);
+    }
+
+    pub(crate) fn has_put_off_compaction(&self) -> bool {
+        self.has_put_off_compaction
     }
 
     pub(crate) fn set_writes_large_block(&mut self, is_so: bool) {

@@ -38,6 +38,23 @@ impl Maintenance {
         })
     }
 
+    /// Compacts after a replay until the blocks that were missed meanwhile need no more of that, or comes as near as it can.
+    /// They write about as much as a short replay has. The files of the deltas that it has replaced are mostly garbage,
+    /// so this is the cheapest time.
+    pub(crate) fn compact_after_replay(
+        &mut self,
+        writer: &mut Writer,
+        written_bytes: u64,
+        go_on: &dyn Fn() -> bool,
+    ) -> Result<()> {
+        let bytes = written_bytes.min(writer.options().usual_write_bytes());
+        self.compact_garbage_while(writer, |this, writer| {
+            (!this.can_wait_for(writer, bytes) && go_on()).then(|| this.urgent_mode(writer))
+        })?;
+        self.skip_step(writer);
+        Ok(())
+    }
+
     /// Pins the base, whose log ends at `end`, if there is room for that. The heal over it can then be compacted.
     pub(crate) fn pin_base(&mut self, writer: &mut Writer, end: LogPosition) -> Result<()> {
         if writer.shared().log.pin_snapshot()? {
@@ -90,7 +107,7 @@ impl Maintenance {
         })
     }
 
-    /// Compacts for as long as `wanted` names a mode, and anything is left to compact.
+    /// Gives up old blocks if `wanted` names a mode, and then compacts for as long as it does.
     fn compact_while(
         &mut self,
         writer: &mut Writer,
@@ -99,6 +116,15 @@ impl Maintenance {
         if wanted(self, writer).is_some() {
             writer.allow_old_blocks(0)?;
         }
+        self.compact_garbage_while(writer, wanted)
+    }
+
+    /// Compacts for as long as `wanted` names a mode, and anything is left to compact.
+    fn compact_garbage_while(
+        &mut self,
+        writer: &mut Writer,
+        wanted: impl Fn(&Self, &Writer) -> Option<CompactionMode>,
+    ) -> Result<()> {
         let mut has_new_snapshot = false;
         while let Some(mode) = wanted(self, writer) {
             if self.compact(writer, step_bytes(writer), mode)? {

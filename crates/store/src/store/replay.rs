@@ -144,6 +144,7 @@ impl Store {
             self.maintenance.compact_before_replay(&mut self.writer, written_bytes, &go_on)?;
         }
         let (bodies, header) = decode(blocks);
+        let written_before = self.writer.written_bytes();
         let mut debts = Vec::new();
         let end = self.make_passes(&bodies, header, check, &mut debts, &go_on);
         self.reader.set_replayed_share(None);
@@ -168,9 +169,9 @@ impl Store {
         }
         let evidence = if is_from_base { Evidence::Blocks } else { Evidence::Root };
         self.write_and_hold(Changes::default(), meta, header.clone(), evidence)?;
-        // More blocks have been missed meanwhile. Compaction can wait for those, since each replay first makes its room.
-        self.maintenance.skip_step(&self.writer);
         self.drop_roots_without_room(0);
+        let written_bytes = self.writer.written_bytes() - written_before;
+        self.maintenance.compact_after_replay(&mut self.writer, written_bytes, &go_on)?;
         self.publish_disk_use();
         Ok(Some(if is_from_base {
             Applied::Checked

@@ -27,6 +27,12 @@ impl Store {
         Ok(more)
     }
 
+    /// Whether the last write has had to wait for the device, and has left compaction to [`Self::maintain`] so as not to
+    /// hold up the next. Call that as soon as no write is waiting.
+    pub fn has_put_off_compaction(&self) -> bool {
+        self.maintenance.has_put_off_compaction()
+    }
+
     /// The memory that [deltas](crate::Options::delta_bytes) take now.
     pub fn held_delta_bytes(&self) -> usize {
         self.writer.shared().log.deltas().memory_bytes()

@@ -37,6 +37,7 @@ fn young(disk: &SimFs, options: Options) -> Store {
 fn age(store: &mut Store, slots: u64) {
     for first in (0..slots).step_by(BLOCK_SLOTS as usize) {
         commit(store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        while store.maintain().unwrap() {}
     }
     while store.maintain().unwrap() {}
 }
@@ -100,12 +101,15 @@ fn deltas_are_folded_only_in_a_cold_store_that_can_then_hold_most_of_them() {
     }
 }
 
-/// Ages a cold store, with an answer before each block. It must keep its size limit throughout.
+/// Ages a cold store, with an answer before each block, and another before the one step of maintenance after it.
+/// It must keep its size limit throughout.
 fn aged_beside_answers(options: Options) -> Sizes {
     let mut store = young(&SimFs::cold(), options);
     for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
         store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
         commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
+        store.maintain().unwrap();
         let used = store.reader().disk_use().unwrap();
         assert!(used.bytes <= used.limit_bytes, "{used:?}");
     }
@@ -117,6 +121,40 @@ fn answers_that_never_end_do_not_keep_deltas_from_being_folded() {
     let usual_bytes = aged_beside_answers(options(0)).deltas;
     let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000)).deltas;
     assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
+}
+
+/// Writes over twice the store's size in blocks, with no time between them. Returns whether a file was compacted away.
+fn compacts_in_blocks(disk: &SimFs, store: &mut Store) -> bool {
+    let files = Vec::from_iter(disk.files().into_iter().filter(|path| is_log(path)));
+    for block in 0..200 {
+        let slots = (0..SLOTS).map(key).filter(|key| key[0] / 4 == block % 64 && key[0] % 4 > 0);
+        commit(store, [change(ACCOUNT, slots, &[block + 1; 32])]);
+        let used = store.reader().disk_use().unwrap();
+        assert!(used.bytes <= used.limit_bytes, "{used:?}");
+    }
+    let left = disk.files();
+    files.iter().any(|path| !left.contains(path))
+}
+
+#[test]
+fn a_cold_store_that_has_room_compacts_only_between_blocks() {
+    let cached = SimFs::default();
+    assert!(compacts_in_blocks(&cached, &mut young(&cached, options(0))));
+
+    let disk = SimFs::cold();
+    let mut store = young(&disk, options(0));
+    while store.maintain().unwrap() {}
+    assert!(!compacts_in_blocks(&disk, &mut store));
+    assert!(store.has_put_off_compaction());
+    while store.maintain().unwrap() {}
+    assert!(disk.used_bytes() < cached.used_bytes() * 5 / 4);
+}
+
+#[test]
+fn a_cold_store_keeps_its_size_limit_though_it_has_no_time_between_blocks() {
+    let disk = SimFs::cold();
+    let mut store = young(&disk, Options { slack_bytes: 1 << 20, ..options(0) });
+    assert!(compacts_in_blocks(&disk, &mut store));
 }
 
 fn is_delta(record: &Record) -> bool {

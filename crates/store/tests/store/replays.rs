@@ -213,6 +213,21 @@ fn a_replay_that_is_stopped_after_every_second_write_ends() {
 }
 
 #[test]
+fn a_replay_near_the_size_limit_leaves_room_for_the_blocks_that_were_missed_meanwhile() {
+    let blocks = missed_blocks(30, 2);
+    let has_room = |slack_bytes: &u64| {
+        let options = Options { slack_bytes: *slack_bytes, ..options() };
+        let mut store = first_state(&SimFs::cold(), options);
+        replay(&mut store, &blocks[..29].to_vec());
+        store.apply(&blocks[29..], Sender::Peer).unwrap();
+        store.has_put_off_compaction()
+    };
+    // So small a store has little garbage, and all of that is sometimes not enough.
+    let count = (220_000..380_000).step_by(20_000).filter(has_room).count();
+    assert!(count >= 5, "{count} of 8");
+}
+
+#[test]
 fn a_replay_of_other_blocks_than_the_unfinished_one_begins_at_the_first_key() {
     let blocks = missed_blocks(30, 3);
     let mut store = first_state(&SimFs::cold(), options());

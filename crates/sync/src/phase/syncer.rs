@@ -117,8 +117,10 @@ pub(crate) struct Syncer {
     held: Held,
     freshness: Freshness,
     readiness: Readiness,
-    /// Whether ranges and healing have made the store complete, and when its root was first fresh after that.
+    /// Whether ranges and healing have made the store complete, whether it has replayed blocks, and when its root was
+    /// first fresh after that.
     has_healed: bool,
+    has_replayed: bool,
     fresh_since: Option<Duration>,
     outbox: Outbox,
     /// The last pivot at which pieces have been opened to fellows. They may finish it after it has left the window.
@@ -182,6 +184,7 @@ impl Syncer {
             held,
             healed_since: None,
             has_healed: false,
+            has_replayed: false,
             fresh_since: None,
             freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
@@ -236,14 +239,15 @@ impl Syncer {
         let heard = chain.head_to_reach();
         let held = self.held.newest.as_ref().filter(|held| chain.may_read(held));
         let mut held = held.map(|held| &**held);
-        // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
-        // Peers are given little time for that, and our own writer more.
+        // A join ends at its pivot and a replay at its last block, which may be some roots old. Clients should not see
+        // the node start behind. Peers are given little time for that, and our own writer more. A store that needs
+        // replays reads its disk for each change, and gains on the chain slowly.
         let mut patience = SHORT_PATIENCE;
-        if self.is_applying_blocks() {
-            patience = patience.max(self.freshness.0);
+        if self.is_applying_blocks() || self.gathering.is_waiting() {
+            patience = patience.max(self.freshness.0 * if self.has_replayed { 2 } else { 1 });
         }
         if let (Some(ours), Some(head)) = (held, heard)
-            && self.has_healed
+            && (self.has_healed || self.has_replayed)
             && self.freshness.admits(ours, unix_ms)
             && now < *self.fresh_since.get_or_insert(now) + patience
             && ours.number.saturating_add(1) < head.number

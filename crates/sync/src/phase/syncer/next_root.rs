@@ -52,6 +52,7 @@ impl Syncer {
                 Some(Replay::Apply(all, check)) => {
                     let (last, _) = all[all.len() - 1].clone();
                     let is_after_absence = *is_after_absence;
+                    self.has_replayed = true;
                     blocks = Some((Change::Replay { blocks: all, check, is_after_absence }, last));
                 }
                 None => {}

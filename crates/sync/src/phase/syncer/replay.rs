@@ -15,6 +15,10 @@ use crate::phase::patience::{FAIR_RATE, SHORT_PATIENCE};
 /// Fewer blocks than this have about a second of a cloud volume's reads. One write does as well for them.
 const LEAST_BYTES: usize = 128 << 10;
 
+/// A node that is not ready yet goes on by replays even from a fresh root, if it can replay more than this. The pages
+/// of fewer blocks lie too far apart to be read together (journal/staying-back.md).
+const LEAST_FRESH_BYTES: usize = 768 << 10;
+
 /// What to do instead of applying the next few blocks.
 pub(super) enum Replay {
     /// The store is to leave so many bytes to blocks that wait.
@@ -118,11 +122,13 @@ impl Syncer {
         let may_replay = self.held.replay_room_bytes.is_some()
             && newest.is_signed()
             && head.number >= chain.floor().max(chain.confirmed_number())
-            && self.held.waiting.is_empty()
-            && !self.freshness.admits(head, unix_ms);
+            && self.held.waiting.is_empty();
         let each_bytes = next.iter().map(|(_, block)| block.len()).sum::<usize>() / next.len();
         let bytes = each_bytes.saturating_mul(newest.number.saturating_sub(head.number) as usize);
-        if may_replay && self.is_worth_a_replay(bytes) { bytes } else { 0 }
+        let is_returning = self.has_replayed && !self.readiness.is_ready();
+        let is_due = !self.freshness.admits(head, unix_ms)
+            || (is_returning && bytes > LEAST_FRESH_BYTES + each_bytes);
+        if may_replay && is_due && self.is_worth_a_replay(bytes) { bytes } else { 0 }
     }
 
     /// A node that is ready makes two passes in a replay. One write compares its root first too, and needs one pass.

@@ -3,6 +3,7 @@
 use alloy_primitives::B256;
 use larkspur_chain::{AccountChange, Block, Header};
 use larkspur_simfs::{SimFs, Survives};
+use larkspur_store::Store;
 use larkspur_sync::Phase;
 use larkspur_wire::{Request, Response};
 use rand::SeedableRng;
@@ -70,6 +71,33 @@ fn only_a_cold_store_gathers_missed_blocks_and_it_then_gives_their_room_back() {
         live.wait(2);
         assert_eq!(live.joiner.store().replay_bytes(), 0);
     }
+}
+
+#[test]
+fn a_node_that_has_replayed_is_not_synced_while_it_applies_the_blocks_that_it_missed_meanwhile() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.joiner.config.fresh_intervals = 8;
+    live.joiner.crash();
+    live.connect(0, honest());
+    live.joiner.disk_stalled = true;
+    let work_until = |live: &mut Live, is_done: &dyn Fn(&Store) -> bool| {
+        while !is_done(live.joiner.store()) {
+            assert!(live.chain.head().number < number + 100, "it gets no further");
+            live.turn();
+            live.joiner.do_one_disk_job(&live.chain);
+        }
+    };
+    work_until(&mut live, &|store| store.reader().waiting_blocks().unwrap().len() >= 14);
+    // The replay takes this long.
+    live.wait(3);
+    work_until(&mut live, &|store| store.base().unwrap().number > number);
+    assert!(live.joiner.store().base().unwrap().number + 2 < live.chain.head().number);
+    (0..10).for_each(|_| live.turn());
+    assert!(!is_synced(&live.joiner));
+
+    live.joiner.disk_stalled = false;
+    live.run(1, is_synced).unwrap();
+    assert!(live.joiner.synced_at().unwrap().number + 1 >= live.chain.head().number);
 }
 
 #[test]
