@@ -16,7 +16,8 @@ use crate::ranges::MAX_INLINE_PAGE_BYTES;
 use crate::sink::{Lists, Sink};
 use crate::{RecentPieces, diffs, pieces, ranges};
 
-/// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
+/// Answers a request within bounds on bytes and lookups. The same store gives the same answer, except that
+/// one which has had to read its disk sends a hash in a diff where it might have sent two leaves.
 ///
 /// Blocks are not in the store, so a request for them is refused.
 pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<Response, Error> {

@@ -100,6 +100,10 @@ impl Store {
         if self.head().is_none() {
             return blocks.len();
         }
+        // A cold store would read each page again for each attempt, so it first finds out what one block takes.
+        if self.last_blocks.planned_bytes == 0 && self.log().cold_reads() > 0 {
+            return 1;
+        }
         let most_bytes = self.writer.options().piece_bytes() / 4 * 3
             / self.last_blocks.ratio().max(LEAST_BLOCK_COST);
         let mut bytes = 0;

@@ -1,12 +1,13 @@
 //! A store that is larger than the page cache: it holds its deltas in memory, and folds them when they outgrow that.
 
 use alloy_primitives::B256;
+use larkspur_chain::Block;
 use larkspur_simfs::{Holds, Record, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Scans, Sizes, Store};
+use larkspur_store::{Error, Options, Scans, Sender, Sizes, Store};
 use larkspur_trie::{Span, Tree};
 
 use crate::crashes::is_log;
-use crate::layout::{change, commit, key};
+use crate::layout::{change, commit, key, next_header};
 
 const ACCOUNT: B256 = B256::repeat_byte(7);
 
@@ -207,4 +208,19 @@ fn compaction_in_a_cold_store_brings_a_page_back_among_its_siblings() {
     age(&mut store, 3_000);
     let gathered = reads_of_scan(&disk, &store);
     assert!(gathered < in_order * 3 / 2, "{gathered} for {in_order}, after {scattered}");
+}
+
+#[test]
+fn a_cold_store_merges_no_blocks_before_it_knows_how_much_memory_one_takes() {
+    for (disk, first_merged) in [(SimFs::cold(), 1), (SimFs::default(), 3)] {
+        young(&disk, options(0)).close().unwrap();
+        let mut store = disk.open_store(options(0)).unwrap();
+        let accounts = vec![change(ACCOUNT, (0..100).map(key), &[1; 32])];
+        let block = Block { accounts, codes: Vec::new() };
+        let root = store.root_after(std::slice::from_ref(&block)).unwrap().unwrap();
+        let blocks = vec![(next_header(&store, root), block.encode()); 3];
+        assert_eq!(store.blocks_to_merge(&blocks), first_merged);
+        store.apply(&blocks[..1], Sender::Peer).unwrap();
+        assert_eq!(store.blocks_to_merge(&blocks), 3);
+    }
 }
