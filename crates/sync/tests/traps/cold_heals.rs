@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use larkspur_sync::{PeerId, RollForward};
+use larkspur_sync::{PeerId, Reputation, RollForward};
 use larkspur_trie::{Path, Tree};
 use larkspur_wire::{Encoding, Request};
 
@@ -28,6 +28,13 @@ fn change_many(chain: &mut Chain) {
     });
 }
 
+/// Like [`Joiner::finish_with`], whose proof of every key would take a minute here. The audit hashes all leaves.
+fn finish(joiner: &mut Joiner, chain: &Chain, send: impl FnMut(&mut Exchange) -> bool) {
+    joiner.run(chain, send, |joiner| joiner.store().head().as_ref() == Some(chain.head()));
+    joiner.store().audit(|_| {}).unwrap();
+    assert!(!joiner.has_judged(Reputation::Liar), "{:?}", joiner.judged);
+}
+
 /// A cold node with four peers and the least window, which has missed a root.
 fn behind(encoding: Encoding) -> (Chain, Joiner) {
     let mut chain = large_chain();
@@ -37,7 +44,7 @@ fn behind(encoding: Encoding) -> (Chain, Joiner) {
         config.max_debts = 10_000;
     });
     joiner.checks_each_write = false;
-    joiner.finish(&chain);
+    finish(&mut joiner, &chain, |_| true);
     joiner.answered.clear();
     joiner.disk.make_cold();
     change_many(&mut chain);
@@ -60,7 +67,7 @@ fn heal_by_pages(chain: &Chain, joiner: &mut Joiner) -> BTreeMap<Place, Vec<(usi
             true
         });
     }
-    joiner.finish(chain);
+    finish(joiner, chain, |_| true);
     pages
 }
 
@@ -114,7 +121,7 @@ fn a_cold_heal_has_the_disk_read_many_pages_together_before_it_sketches_any() {
     assert!(asked.len() > 300 && device.ios < 30, "{} for {} pages", device.ios, asked.len());
     assert!(device.bytes < page_bytes / 2, "it has gone on while nothing was written");
     joiner.disk_stalled = false;
-    joiner.finish(&chain);
+    finish(&mut joiner, &chain, |_| true);
 }
 
 #[test]
@@ -130,7 +137,7 @@ fn the_nodes_that_are_kept_for_a_peer_go_to_others_once_it_has_left_or_is_silent
         if leaves {
             joiner.disconnect(peer);
         }
-        joiner.finish_with(&chain, |exchange| exchange.peer != peer);
+        finish(&mut joiner, &chain, |exchange| exchange.peer != peer);
     }
 }
 
@@ -144,14 +151,14 @@ fn a_cold_heal_that_opens_more_debts_than_it_has_room_for_ends() {
     });
     joiner.config.max_debts = 50;
     joiner.crash();
-    joiner.finish(&chain);
+    finish(&mut joiner, &chain, |_| true);
 }
 
 #[test]
 fn a_cold_server_reads_the_pages_of_a_request_for_nodes_together_and_few_pages_below_those() {
     for encoding in ENCODINGS {
         let (chain, mut server) = behind(encoding);
-        server.finish(&chain);
+        finish(&mut server, &chain, |_| true);
         let reader = server.store().reader();
         let (mut above_pages, mut in_pages, mut missed_reads) = (0, 0, 0);
         for exchange in server.answered.iter().filter(|it| it.is_nodes()) {
