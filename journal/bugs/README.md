@@ -326,6 +326,7 @@ Keeping up with the head, and passing blocks on.
 - [Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind](following/unsigned-chunks-on-thin-uplinks.md)
 - [A node whose heals were late waited for blocks before each of them](following/vain-waits-for-blocks.md)
 - [A node that had come back on a slow volume went stale again](following/stale-again-after-a-replay.md)
+- [After a crash, a replay of large blocks did not go on without a peer](following/replay-of-large-blocks-needs-a-peer.md)
 - [A node on an old disk answered from an old block](following/old-disk-answers.md)
 - [A restart hid held roots, and denied confirmed blocks, from before a gap](following/restart-cuts-the-chain-at-a-gap.md)
 - [After an outage of all nodes, sound peers repaired nobody](following/restarted-peers-serve-nothing.md)

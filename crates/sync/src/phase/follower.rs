@@ -140,8 +140,14 @@ impl Follower {
         if self.bad_block_after == Some(head.number) {
             return None;
         }
-        let run = chain.blocks().run(head.number.checked_add(1)?, usize::MAX, max_bytes);
+        let mut run = chain.blocks().run(head.number.checked_add(1)?, usize::MAX, max_bytes);
+        let count = run.len();
+        // The last block of a run may be held back for want of a signed child, so the child is looked at too.
+        if let Some(child) = run.last().and_then(|(last, _)| last.number.checked_add(1)) {
+            run.extend(chain.blocks().run(child, 1, 0));
+        }
         let mut run = chain.blocks_to_apply(head, run);
+        run.truncate(count);
         if self.caught_up {
             run.truncate(run.iter().take_while(|(header, _)| may_skip(header)).count() + 1);
         }

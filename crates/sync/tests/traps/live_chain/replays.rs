@@ -3,7 +3,7 @@
 use alloy_primitives::B256;
 use larkspur_chain::{AccountChange, Block, Header};
 use larkspur_simfs::{SimFs, Survives};
-use larkspur_store::Store;
+use larkspur_store::{ChainNotes, Highest, Store};
 use larkspur_sync::Phase;
 use larkspur_wire::{Request, Response};
 use rand::SeedableRng;
@@ -149,6 +149,16 @@ fn blocks_that_have_been_gathered_are_not_fetched_again_after_a_crash() {
 
 #[test]
 fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer_and_is_not_called_a_download() {
+    assert_replay_is_finished_with_no_peer(0);
+}
+
+#[test]
+fn a_replay_of_large_blocks_is_finished_with_no_peer_though_the_headers_after_them_are_lost() {
+    assert_replay_is_finished_with_no_peer(10);
+}
+
+/// The node hears of so many `more` headers during the replay, and saves only the highest.
+fn assert_replay_is_finished_with_no_peer(more: u32) {
     let (mut live, number) = returning(SimFs::cold());
     live.joiner.options.write_bytes = 100_000;
     live.joiner.crash();
@@ -163,6 +173,13 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer_and_is_not_calle
     };
     let halfway = copies.iter().find(is_halfway).unwrap().copy();
     live.disconnect_all();
+    live.wait(more);
+    if more > 0 {
+        let highest = Some(Highest::heard(live.chain.head()));
+        let store = halfway.open_store(options.clone()).unwrap();
+        let reader = store.reader();
+        reader.save_chain_notes(ChainNotes { highest, ..reader.chain_notes() }).unwrap();
+    }
     live.joiner.disk = halfway.clone();
     live.joiner.restart(|_| halfway.open_store(options).unwrap());
     live.joiner.disk_stalled = true;
