@@ -325,6 +325,8 @@ Keeping up with the head, and passing blocks on.
 - [A jam on thin uplinks could turn a network to healing for good](following/trailing-offers-end-the-wait.md)
 - [Where chunks are not signed, a gang that fetches every block kept followers on thin uplinks behind](following/unsigned-chunks-on-thin-uplinks.md)
 - [A node whose heals were late waited for blocks before each of them](following/vain-waits-for-blocks.md)
+- [A node that had come back on a slow volume went stale again](following/stale-again-after-a-replay.md)
+- [After a crash, a replay of large blocks did not go on without a peer](following/replay-of-large-blocks-needs-a-peer.md)
 - [A node on an old disk answered from an old block](following/old-disk-answers.md)
 - [A restart hid held roots, and denied confirmed blocks, from before a gap](following/restart-cuts-the-chain-at-a-gap.md)
 - [After an outage of all nodes, sound peers repaired nobody](following/restarted-peers-serve-nothing.md)
@@ -452,6 +454,7 @@ The limits on disk and memory, and a full disk.
 - [A clean restart after a large deletion cost the held roots before it](room/restart-after-a-deletion.md)
 - [The flat size of a destroyed tree could be off by more than a percent](room/sample-misses-by-a-percent.md)
 - [Blocks that wait for an earlier one could take a store past its bound on disk](room/saved-blocks-pass-the-bound.md)
+- [A store that had followed for long kept no old blocks](room/garbage-displaces-old-blocks.md)
 - [The scrub kept deleted files open, and filled the disk](room/scrub-keeps-deleted-files-open.md)
 - [Accounts that let go of a shared code made every node drop its held roots](room/shared-code-drops-roots.md)
 - [Contracts that lost most of their slots kept the folder over its limit](room/shrunken-storage-keeps-its-room.md)

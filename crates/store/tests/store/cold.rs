@@ -1,12 +1,13 @@
 //! A store that is larger than the page cache: it holds its deltas in memory, and folds them when they outgrow that.
 
 use alloy_primitives::B256;
+use larkspur_chain::Block;
 use larkspur_simfs::{Holds, Record, SimFs, StoreFile};
-use larkspur_store::{Error, Options, Scans, Sizes, Store};
+use larkspur_store::{Error, Options, Scans, Sender, Sizes, Store};
 use larkspur_trie::{Span, Tree};
 
 use crate::crashes::is_log;
-use crate::layout::{change, commit, key};
+use crate::layout::{change, commit, key, next_header};
 
 const ACCOUNT: B256 = B256::repeat_byte(7);
 
@@ -37,6 +38,7 @@ fn young(disk: &SimFs, options: Options) -> Store {
 fn age(store: &mut Store, slots: u64) {
     for first in (0..slots).step_by(BLOCK_SLOTS as usize) {
         commit(store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        while store.maintain().unwrap() {}
     }
     while store.maintain().unwrap() {}
 }
@@ -100,12 +102,15 @@ fn deltas_are_folded_only_in_a_cold_store_that_can_then_hold_most_of_them() {
     }
 }
 
-/// Ages a cold store, with an answer before each block. It must keep its size limit throughout.
+/// Ages a cold store, with an answer before each block, and another before the one step of maintenance after it.
+/// It must keep its size limit throughout.
 fn aged_beside_answers(options: Options) -> Sizes {
     let mut store = young(&SimFs::cold(), options);
     for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
         store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
         commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
+        store.maintain().unwrap();
         let used = store.reader().disk_use().unwrap();
         assert!(used.bytes <= used.limit_bytes, "{used:?}");
     }
@@ -129,15 +134,50 @@ fn folding_waits_for_answers_until_the_deltas_have_grown_by_a_sixteenth() {
         let mut store = disk.open_store(options(OTHER_BYTES + 120_000)).unwrap();
         let before = disk.traffic().written_bytes;
         for first in (0..80).step_by(BLOCK_SLOTS as usize) {
+            commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[2; 32])]);
             if has_answers {
                 store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
             }
-            commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[2; 32])]);
+            store.maintain().unwrap();
         }
         disk.traffic().written_bytes - before
     };
     let (beside_answers, alone) = (written(true), written(false));
     assert!(beside_answers < alone / 2, "{beside_answers} and {alone}");
+}
+
+/// Writes over twice the store's size in blocks, with no time between them. Returns whether a file was compacted away.
+fn compacts_in_blocks(disk: &SimFs, store: &mut Store) -> bool {
+    let files = Vec::from_iter(disk.files().into_iter().filter(|path| is_log(path)));
+    for block in 0..200 {
+        let slots = (0..SLOTS).map(key).filter(|key| key[0] / 4 == block % 64 && key[0] % 4 > 0);
+        commit(store, [change(ACCOUNT, slots, &[block + 1; 32])]);
+        let used = store.reader().disk_use().unwrap();
+        assert!(used.bytes <= used.limit_bytes, "{used:?}");
+    }
+    let left = disk.files();
+    files.iter().any(|path| !left.contains(path))
+}
+
+#[test]
+fn a_cold_store_that_has_room_compacts_only_between_blocks() {
+    let cached = SimFs::default();
+    assert!(compacts_in_blocks(&cached, &mut young(&cached, options(0))));
+
+    let disk = SimFs::cold();
+    let mut store = young(&disk, options(0));
+    while store.maintain().unwrap() {}
+    assert!(!compacts_in_blocks(&disk, &mut store));
+    assert!(store.has_put_off_compaction());
+    while store.maintain().unwrap() {}
+    assert!(disk.used_bytes() < cached.used_bytes() * 5 / 4);
+}
+
+#[test]
+fn a_cold_store_keeps_its_size_limit_though_it_has_no_time_between_blocks() {
+    let disk = SimFs::cold();
+    let mut store = young(&disk, Options { slack_bytes: 1 << 20, ..options(0) });
+    assert!(compacts_in_blocks(&disk, &mut store));
 }
 
 fn is_delta(record: &Record) -> bool {
@@ -190,4 +230,19 @@ fn compaction_in_a_cold_store_brings_a_page_back_among_its_siblings() {
     age(&mut store, 3_000);
     let gathered = reads_of_scan(&disk, &store);
     assert!(gathered < in_order * 3 / 2, "{gathered} for {in_order}, after {scattered}");
+}
+
+#[test]
+fn a_cold_store_merges_no_blocks_before_it_knows_how_much_memory_one_takes() {
+    for (disk, first_merged) in [(SimFs::cold(), 1), (SimFs::default(), 3)] {
+        young(&disk, options(0)).close().unwrap();
+        let mut store = disk.open_store(options(0)).unwrap();
+        let accounts = vec![change(ACCOUNT, (0..100).map(key), &[1; 32])];
+        let block = Block { accounts, codes: Vec::new() };
+        let root = store.root_after(std::slice::from_ref(&block)).unwrap().unwrap();
+        let blocks = vec![(next_header(&store, root), block.encode()); 3];
+        assert_eq!(store.blocks_to_merge(&blocks), first_merged);
+        store.apply(&blocks[..1], Sender::Peer).unwrap();
+        assert_eq!(store.blocks_to_merge(&blocks), 3);
+    }
 }

@@ -3,6 +3,7 @@
 use alloy_primitives::B256;
 use larkspur_chain::{AccountChange, Block, Header};
 use larkspur_simfs::{SimFs, Survives};
+use larkspur_store::{ChainNotes, Highest, Store};
 use larkspur_sync::Phase;
 use larkspur_wire::{Request, Response};
 use rand::SeedableRng;
@@ -73,6 +74,33 @@ fn only_a_cold_store_gathers_missed_blocks_and_it_then_gives_their_room_back() {
 }
 
 #[test]
+fn a_node_that_has_replayed_is_not_synced_while_it_applies_the_blocks_that_it_missed_meanwhile() {
+    let (mut live, number) = returning(SimFs::cold());
+    live.joiner.config.fresh_intervals = 8;
+    live.joiner.crash();
+    live.connect(0, honest());
+    live.joiner.disk_stalled = true;
+    let work_until = |live: &mut Live, is_done: &dyn Fn(&Store) -> bool| {
+        while !is_done(live.joiner.store()) {
+            assert!(live.chain.head().number < number + 100, "it gets no further");
+            live.turn();
+            live.joiner.do_one_disk_job(&live.chain);
+        }
+    };
+    work_until(&mut live, &|store| store.reader().waiting_blocks().unwrap().len() >= 14);
+    // The replay takes this long.
+    live.wait(3);
+    work_until(&mut live, &|store| store.base().unwrap().number > number);
+    assert!(live.joiner.store().base().unwrap().number + 2 < live.chain.head().number);
+    (0..10).for_each(|_| live.turn());
+    assert!(!is_synced(&live.joiner));
+
+    live.joiner.disk_stalled = false;
+    live.run(1, is_synced).unwrap();
+    assert!(live.joiner.synced_at().unwrap().number + 1 >= live.chain.head().number);
+}
+
+#[test]
 fn a_node_that_has_been_ready_gathers_no_blocks_that_one_write_can_apply() {
     for (block_cache_bytes, gathers) in [(1 << 20, true), (100 << 20, false)] {
         let (mut live, _) = returning(SimFs::cold());
@@ -121,6 +149,16 @@ fn blocks_that_have_been_gathered_are_not_fetched_again_after_a_crash() {
 
 #[test]
 fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer_and_is_not_called_a_download() {
+    assert_replay_is_finished_with_no_peer(0);
+}
+
+#[test]
+fn a_replay_of_large_blocks_is_finished_with_no_peer_though_the_headers_after_them_are_lost() {
+    assert_replay_is_finished_with_no_peer(10);
+}
+
+/// The node hears of so many `more` headers during the replay, and saves only the highest.
+fn assert_replay_is_finished_with_no_peer(more: u32) {
     let (mut live, number) = returning(SimFs::cold());
     live.joiner.options.write_bytes = 100_000;
     live.joiner.crash();
@@ -135,6 +173,13 @@ fn a_replay_that_a_crash_has_cut_short_is_finished_with_no_peer_and_is_not_calle
     };
     let halfway = copies.iter().find(is_halfway).unwrap().copy();
     live.disconnect_all();
+    live.wait(more);
+    if more > 0 {
+        let highest = Some(Highest::heard(live.chain.head()));
+        let store = halfway.open_store(options.clone()).unwrap();
+        let reader = store.reader();
+        reader.save_chain_notes(ChainNotes { highest, ..reader.chain_notes() }).unwrap();
+    }
     live.joiner.disk = halfway.clone();
     live.joiner.restart(|_| halfway.open_store(options).unwrap());
     live.joiner.disk_stalled = true;
