@@ -95,6 +95,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Asking before voting](asking-before-voting.md)
 - [No answer, no vote](no-answer-no-vote.md)
 - [Only a hash is an answer](only-a-hash-is-an-answer.md)
+- [A witness names its store](a-witness-names-its-store.md)
 - [No record, no signature](no-record-no-signature.md)
 - [One gate](one-gate.md)
 - [Proposals](proposals.md)

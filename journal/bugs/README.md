@@ -9,9 +9,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 
 | bug | test |
 |---|---|
-| [A wiped witness vouches once it has connected again](blocks/wiped-witness-echoes.md#what-is-left) | `known_issue_a_wiped_witness_does_not_count_after_it_has_joined_and_connected_again` |
-| [A witness whose heal has ended is taken for a copy](blocks/wiped-witness-echoes.md#what-a-third-tester-found) | `known_issue_a_witness_counts_though_its_heal_has_ended_before_its_first_answer` |
-| [A witness that has just joined is taken for a copy](blocks/wiped-witness-echoes.md#what-a-third-tester-found) | `known_issue_a_witness_that_joins_while_another_vouches_counts_when_that_one_stops` |
 | [A stop just after a block leaves the follower without it](blocks/stop-strands-the-follower.md) | `known_issue_a_stop_waits_for_a_follower_that_has_yet_to_say_that_it_is_complete` |
 | [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
@@ -157,6 +154,7 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
 - [A new network file stopped the votes of a node that names no peer](blocks/reload-stops-a-lone-node.md)
 - [A wiped witness joined from a lagging node, and vouched for it](blocks/wiped-witness-echoes.md)
+- [`go-on` just after a block ended at the next answer](blocks/word-just-after-a-block.md)
 
 ## Trust
 

@@ -54,7 +54,9 @@ mod shared;
 mod store;
 mod write;
 
-pub use block_log::{ChainNotes, Highest, OpenBlock, SavedBlock, Skip, SourceNotes, Tagged};
+pub use block_log::{
+    ChainNotes, Highest, OpenBlock, Origin, SavedBlock, Skip, SourceNotes, Tagged, WitnessStore,
+};
 pub use bodies::{decode_block, decode_blocks};
 pub use checked::CheckedBlocks;
 pub use debts::{Debt, DebtChange};

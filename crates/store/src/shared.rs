@@ -45,7 +45,11 @@ impl Shared {
         let clone = self.log.folder().beside(dir);
         let identity = self.log.header(self.log.end());
         let blocks = BlockLog::new(&clone, identity, &Options::default());
-        blocks.save_notes(self.blocks.notes())?;
+        let mut notes = self.blocks.notes();
+        if let Some(origin) = &mut notes.origin {
+            *origin = crate::Origin::default();
+        }
+        blocks.save_notes(notes)?;
         blocks.change_source_notes(|notes| *notes = self.blocks.source_notes())?;
         blocks.save_floor(&[], &floor)?;
         // A node does without that copy while its disk is full, and writes it later. Nobody would for a backup.

@@ -276,8 +276,8 @@ impl Engine {
                     peer.set_handshake_time(time);
                 }
             }
-            (Event::Witness { peer, speaks_lark_4 }, _) => {
-                self.chain.witnesses_mut().add(peer, speaks_lark_4);
+            (Event::Witness { peer, node, speaks_lark_4 }, _) => {
+                self.chain.witnesses_mut().add(peer, node, speaks_lark_4);
             }
             (Event::GoOn(number, answer), _) => {
                 answer.send(self.chain.go_on_from(number)).ok();

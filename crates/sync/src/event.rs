@@ -43,6 +43,8 @@ pub enum Event {
     Witness {
         /// Its connection.
         peer: PeerId,
+        /// Its id, which the handshake has proved.
+        node: alloy_primitives::B256,
         /// Whether it can be asked where its chain ends.
         speaks_lark_4: bool,
     },

@@ -12,7 +12,6 @@ use larkspur_chain::{
 };
 use larkspur_trie::{Kind, Leaves, NodeName, Tree};
 
-use crate::Tip;
 use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
@@ -21,6 +20,7 @@ use crate::{
     Chunks, Encoding, LARGE_ITEM_BYTES, MAX_ANCESTORS, MAX_ITEMS, Malformed, PackedRange, Raw,
     Request, codes, packed,
 };
+use crate::{Credentials, Tip};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
 const MAX_PROOF_NODES: usize = 1 + 2 * 64;
@@ -76,8 +76,8 @@ pub enum Response {
     Handovers(Vec<SignedHeader>),
     /// Consecutive headers, oldest first. The last is that of the block that was asked for.
     Ancestors(Vec<Header>),
-    /// Where the sender's chain ends, and its header with the number that was asked about, if it has one.
-    Tip(Tip, Option<Box<SignedHeader>>),
+    /// Where the sender's chain ends, its credentials once its store has been open, and its header with the number that was asked about, if it has one.
+    Tip(Tip, Option<Credentials>, Option<Box<SignedHeader>>),
     /// Encoded access lists in the order asked for. No bytes say that the sender lacks that one.
     AccessLists(Vec<Bytes>),
 }
@@ -116,7 +116,7 @@ impl Response {
             Request::GetChunks { .. } => Self::Chunks(Chunks::default()),
             Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
             Request::GetAncestors { .. } => Self::Ancestors(Vec::new()),
-            Request::GetTip { .. } => Self::Tip(Tip::Unknown, None),
+            Request::GetTip { .. } => Self::Tip(Tip::Unknown, None, None),
             Request::GetAccessLists { .. } => Self::AccessLists(Vec::new()),
         }
     }
@@ -179,7 +179,7 @@ impl Response {
             Self::Chunks(chunks) => chunks.indices.is_empty(),
             Self::Handovers(handovers) => handovers.is_empty(),
             Self::Ancestors(headers) => headers.is_empty(),
-            Self::Tip(tip, header) => *tip == Tip::Unknown && header.is_none(),
+            Self::Tip(tip, _, header) => *tip == Tip::Unknown && header.is_none(),
             Self::AccessLists(lists) => lists.iter().all(|list| list.is_empty()),
         }
     }
@@ -199,7 +199,7 @@ impl Response {
             Self::Chunks(chunks) => chunks.bytes(),
             Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
             Self::Ancestors(headers) => headers.len() * PACKED_HEADER_BYTES,
-            Self::Tip(_, header) => header.as_ref().map_or(0, Encodable::length),
+            Self::Tip(.., header) => header.as_ref().map_or(0, Encodable::length),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -254,8 +254,9 @@ impl Response {
                     pack_headers(headers, &mut packed);
                     packed.as_slice().encode(out);
                 }
-                Self::Tip(tip, header) => {
+                Self::Tip(tip, credentials, header) => {
                     tip.put(out);
+                    Credentials::put(*credentials, out);
                     if let Some(header) = header {
                         header.encode(out);
                     }
@@ -304,7 +305,8 @@ impl Response {
             }
             Subject::Tip => {
                 let tip = Tip::read(fields.list()?)?;
-                Self::Tip(tip, fields.take(1, Reader::item)?.pop().map(Box::new))
+                let credentials = Credentials::read(fields.list()?)?;
+                Self::Tip(tip, credentials, fields.take(1, Reader::item)?.pop().map(Box::new))
             }
             Subject::AccessLists(_) => {
                 Self::AccessLists(fields.list()?.all(MAX_ACCESS_LISTS, |lists| {

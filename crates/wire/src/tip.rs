@@ -56,3 +56,38 @@ impl Tip {
         fields.finish(tip)
     }
 }
+
+/// What a node says of itself beside its tip, so that its peer can tell whether it may have forgotten blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Credentials {
+    /// When the node first ran on its present store. Another value means another store.
+    pub born_ms: u64,
+    /// False if that store was empty, new or a backup, until the operator or a witness that could vote has vouched for it.
+    pub is_vouched_for: bool,
+    /// Whether the node's own witnesses or its operator allow it to vote now, or it needs neither.
+    pub can_vote: bool,
+}
+
+impl Credentials {
+    pub(crate) fn put(credentials: Option<Self>, out: &mut Vec<u8>) {
+        put_list(out, |out| {
+            if let Some(credentials) = credentials {
+                credentials.born_ms.encode(out);
+                credentials.is_vouched_for.encode(out);
+                credentials.can_vote.encode(out);
+            }
+        });
+    }
+
+    pub(crate) fn read(mut fields: Reader) -> Result<Option<Self>, Malformed> {
+        if fields.is_empty() {
+            return Ok(None);
+        }
+        let credentials = Self {
+            born_ms: fields.item()?,
+            is_vouched_for: fields.item()?,
+            can_vote: fields.item()?,
+        };
+        fields.finish(Some(credentials))
+    }
+}

@@ -4,8 +4,8 @@ use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{BlockRef, ChunkList, Header, MAX_CHUNKS, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeName, Path, Span, Tree};
 use larkspur_wire::{
-    Cells, ChunkSet, Chunks, Class, Encoding, Gossip, Have, Inline, Part, Request, Response, Tip,
-    WantedChunks,
+    Cells, ChunkSet, Chunks, Class, Credentials, Encoding, Gossip, Have, Inline, Part, Request,
+    Response, Tip, WantedChunks,
 };
 use proptest::collection::vec;
 use proptest::option;
@@ -151,13 +151,22 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         let indices = (0..MAX_CHUNKS).rev().step_by(3).take(chunks.len()).collect();
         Response::Chunks(Chunks { number, indices, chunks, list })
     });
-    let tip = (0..4usize, any::<u64>(), keys(), option::of(headers())).prop_map(
-        |(kind, number, hash, header)| {
-            let at = Tip::At(BlockRef { number, hash });
-            let tips = [Tip::Unknown, at, Tip::Restarted(hash), Tip::Empty(hash)];
-            Response::Tip(tips[kind], header.map(Box::new))
-        },
-    );
+    let tip =
+        (
+            0..4usize,
+            any::<u64>(),
+            keys(),
+            any::<Option<(u64, bool, bool)>>(),
+            option::of(headers()),
+        )
+            .prop_map(|(kind, number, hash, credentials, header)| {
+                let at = Tip::At(BlockRef { number, hash });
+                let tips = [Tip::Unknown, at, Tip::Restarted(hash), Tip::Empty(hash)];
+                let credentials = credentials.map(|(born_ms, is_vouched_for, can_vote)| {
+                    Credentials { born_ms, is_vouched_for, can_vote }
+                });
+                Response::Tip(tips[kind], credentials, header.map(Box::new))
+            });
     prop_oneof![
         tip,
         chunks,

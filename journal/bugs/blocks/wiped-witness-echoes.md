@@ -1,6 +1,6 @@
 # A wiped witness joined from a lagging node, and vouched for it
 
-Fixed in part. Found by a tester of the chain, who attacked [the new rule for votes](../../only-a-hash-is-an-answer.md).
+Fixed, by [the last of three attempts](#the-witness-says-it). Found by a tester of the chain, who attacked [the new rule for votes](../../only-a-hash-is-an-answer.md).
 
 ## How it showed
 
@@ -10,7 +10,7 @@ One of three nodes was paused while the others went on. One of those went down, 
 
 The new rule dropped a guard of release 0.4.0, on the wrong guess that it bought no safety: a peer that was first seen empty counted only once all named peers had a root.
 
-## Fix
+## The first fix
 
 A witness that says that it is joining, or answers that it is empty, counts only if all witnesses agree. That ends when another witness or the operator vouches for the node.
 
@@ -18,13 +18,7 @@ A witness that says that it is joining, or answers that it is empty, counts only
 
 After a restart of the network, a witness without a state allows the first block only together with all other witnesses.
 
-## What is left
-
-The node knows this only for one connection, as in release 0.4.0.
-
-## Test
-
-`a_witness_that_may_have_joined_from_this_node_counts_only_once_another_has_vouched` in `crates/sync/tests/traps/votes/witnesses.rs`.
+The node knew this only for one connection, as in release 0.4.0.
 
 ## A stall that the fix caused
 
@@ -39,13 +33,13 @@ A second tester got the second block confirmed all the same: in 4 of 10 starts w
 The node now goes by a witness's first `Holding`, which every release sends before it can have joined. If that shows no state, the witness is asked at once. It is its own source only if it then names a chain while it still offers no state, as a node in a heal does.
 An empty node under a restart file says that it is empty. The tester's three forms then showed nothing in two runs each, and the heal of a returning peer still counts.
 
-`a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal` tests both sides. A test of this release had asserted the fault: that such a witness counts while another is down. It now has one witness.
+A test of this release had asserted the fault: that such a witness counts while another is down. It now has one witness.
 
 ## What a third tester found
 
-These are open. The causes come from reading. The two new stalls stay for now, since without the fix a second block is confirmed.
+The causes come from reading.
 
-| case | here | 0.4.0 | cause, and the next thing to try |
+| case | second fix | 0.4.0 | cause, and the next thing to try |
 |---|--:|--:|---|
 | A peer joins while the third node vouches, and that node stops just after. No vote. | 3 of 12 | 0 of 18 | An empty answer makes a witness a copy even while another vouches. It should not. |
 | A peer of 0.4.0 heals, the third node stops, and this node restarts. No vote. | 2 of 2 | 0 of 2 | Only a peer with `lark/4` can show that it is in a heal. 0.4.0 counted a first `Holding` that names blocks. |
@@ -53,4 +47,11 @@ These are open. The causes come from reading. The two new stalls stay for now, s
 | A wiped peer with `--plain-snap` joins from a stale replica, and passes for a healer. **A second block is confirmed.** | 2 of 2 | 2 of 2 | The same, and the peer announces its state late. |
 
 All four come from guessing a fact that the witness knows: whether it has begun from an empty disk, and who has vouched for it since. It should record that, and say it in its answer.
-`origins.rs` in `crates/sync/tests/traps/votes/` has expected failures for the first and the third case, and for a wiped peer that connects again.
+
+## The witness says it
+
+[Each store now has a name](../../a-witness-names-its-store.md), which its node gives with every answer, and the guessing is gone. That entry has the cost and what is left.
+Reading showed three more ways to the same loss, which the fix also closes: the wiped node could itself vote on the stale node's word, it could run `init` again, or it could be restored from a backup.
+
+The scripts of the second and third testers show nothing in any of their eight forms, and their controls pass.
+The tests are in `origins.rs` in `crates/sync/tests/traps/votes/`, and the last in `released.rs` beside it.

@@ -382,7 +382,8 @@ fn router(
             server.on_connected(peer, &info);
             shared.inbox.on_connected(peer, &info);
             if info.lark && witnesses.contains(&info.node) {
-                shared.tell(larkspur_sync::Event::Witness { peer, speaks_lark_4: info.lark_4 });
+                let (node, speaks_lark_4) = (info.node, info.lark_4);
+                shared.tell(larkspur_sync::Event::Witness { peer, node, speaks_lark_4 });
             }
         }
         larkspur_net::Event::Disconnected { peer, breach, .. } => {

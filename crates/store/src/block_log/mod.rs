@@ -35,7 +35,7 @@ pub(crate) use self::anchor::Anchor;
 pub use self::contents::SavedBlock;
 use self::contents::{Contents, Ending, Entry, Kind, Place};
 use self::files::{Files, read_block};
-pub use self::notes::{ChainNotes, Highest, Skip, SourceNotes, Tagged};
+pub use self::notes::{ChainNotes, Highest, Origin, Skip, SourceNotes, Tagged, WitnessStore};
 use self::parts::Checksums;
 pub use self::parts::OpenBlock;
 use self::vows::Vows;

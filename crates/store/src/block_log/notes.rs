@@ -14,6 +14,29 @@ pub struct ChainNotes {
     pub highest: Option<Highest>,
     /// Only format 12 wrote this: a head that now goes into [`SourceNotes::newest`].
     pub new_branch: Option<TrustedHeader>,
+    /// Where the store's chain comes from. Formats before 14 lack it, and so does a store that no node has used.
+    pub origin: Option<Origin>,
+}
+
+/// What tells a store from the ones that its node had before, and the same of its witnesses. The default is that of
+/// a backup, which has forgotten whatever its node did afterwards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct Origin {
+    /// When a node first ran on the store, in Unix time, or zero. It serves as a name, and is never compared for age.
+    pub born_ms: u64,
+    /// Whether the chain is known to be no mere copy of a stale one.
+    pub is_vouched_for: bool,
+    /// The stores of the named peers, as of the last time that each was connected while the node could vote.
+    pub witnesses: Vec<WitnessStore>,
+}
+
+/// The store that a witness had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct WitnessStore {
+    /// The id of the witness.
+    pub node: B256,
+    /// Its [`Origin::born_ms`].
+    pub born_ms: u64,
 }
 
 /// What a root source has said that no late backend may take back. It is saved beside the floor too.

@@ -15,6 +15,7 @@ mod links;
 mod moves;
 mod notes;
 mod old_news;
+mod origins;
 mod own;
 mod proofs;
 mod questions;

@@ -31,9 +31,19 @@ impl Chain {
         config: &Config,
         now: Duration,
     ) -> Option<ChainNotes> {
+        let saved = &self.saved_notes;
+        // A joiner saves its origin when it hears its first header, and so before it has a state.
+        let has_begun = self.base().is_some() || self.headers().newest().is_some();
+        let origin = self.witnesses.origin();
+        if self.has_been_opened()
+            && has_begun
+            && !self.known.standing.follows_source
+            && saved.notes.origin.as_ref() != Some(origin)
+        {
+            return Some(ChainNotes { origin: Some(origin.clone()), ..saved.notes.clone() });
+        }
         let base = self.base()?;
         let highest = self.highest();
-        let saved = &self.saved_notes;
         let lead = highest.map_or(0, |highest| highest.number() - base.number);
         let keeps_up = can_follow
             && self.freshness.admits(base, self.known.unix_ms)
@@ -53,6 +63,9 @@ impl Chain {
 
     /// Notes that a checkpoint with `notes` has begun. If it fails, the store is opened again.
     pub(crate) fn on_saving_notes(&mut self, notes: ChainNotes, now: Duration) {
-        self.saved_notes = SavedNotes { at: Some(now), ..SavedNotes::new(notes) };
+        if notes.origin == self.saved_notes.notes.origin {
+            self.saved_notes.at = Some(now);
+        }
+        self.saved_notes.notes = notes;
     }
 }

@@ -10,6 +10,7 @@ use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
+use super::origins::Origins;
 use super::{Chain, Equivocations, SavedNotes, Standing};
 use crate::resume::Resume;
 
@@ -75,6 +76,14 @@ impl Chain {
         }
         self.restore_lost_blocks(next_blocks);
         self.resume_hearing(resume.notes.highest.filter(|_| !is_given_up));
+        // A store with blocks and no record is from an earlier release. One at block 0 is from `init`, which can also follow a loss.
+        let is_original = self
+            .known
+            .standing
+            .declared()
+            .any(|(header, _)| header.number > 0 || !self.witnesses.are_needed());
+        let origins = Origins::resume(resume.notes.origin.clone(), is_original, self.known.unix_ms);
+        self.witnesses.set_origins(origins);
         self.has_confirmed = resume.has_confirmed;
         // Who is trusted today has no say in what was confirmed.
         if let Some(Submitted { header, block }) = resume.submitted.clone()

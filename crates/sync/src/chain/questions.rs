@@ -6,7 +6,7 @@
 //! journal/only-a-hash-is-an-answer.md has the reasons.
 
 use larkspur_chain::{BlockRef, SignedHeader, TrustedHeader, Untrusted};
-use larkspur_wire::{PeerId, Raw, Tip};
+use larkspur_wire::{Credentials, PeerId, Raw, Tip};
 use serde::{Deserialize, Serialize};
 
 use super::witnesses::{Answer, Question};
@@ -36,6 +36,7 @@ pub(super) struct Tips {
     /// The highest header, if it is dated in the future. The node applies that block only once it has a child, and
     /// validators may also replace it. So the header is the tip only for a peer that asks about its child.
     early: Option<BlockRef>,
+    pub credentials: Option<Credentials>,
 }
 
 impl Tips {
@@ -55,7 +56,8 @@ impl Chain {
             self.has_been_opened() && !self.known.standing.follows_source && !self.is_halted();
         let mut tips = Tips::default();
         if may_answer {
-            tips = Tips { usual: self.tip(pending), early: self.early_tip() };
+            let credentials = Some(self.witnesses.own_credentials());
+            tips = Tips { usual: self.tip(pending), early: self.early_tip(), credentials };
         }
         self.reader.publish_tips(tips);
     }
@@ -133,21 +135,30 @@ impl Chain {
         submitted.or(standing).map_or(Vec::new(), |question| self.witnesses.ask(question))
     }
 
-    /// Takes in a reply of `peer`: its `tip`, and its `header` of that `number` if it has one. An error means that it lied.
+    /// Takes in a reply of `peer`: its `tip` and `credentials`, and its `header` of that `number` if it has one. An error means that it lied.
     pub(crate) fn on_answer(
         &mut self,
         peer: PeerId,
         number: u64,
         tip: Tip,
+        credentials: Option<Credentials>,
         header: Option<SignedHeader>,
     ) -> Result<(), Untrusted> {
         let shown = header.as_ref().map(|signed| signed.header);
         if let Some(header) = header {
             self.on_announced(peer, header)?;
         }
-        if let Some((question, answer)) = self.witnesses.on_reply(peer, number, tip, shown.as_ref())
+        if let Some((question, answer)) =
+            self.witnesses.on_reply(peer, number, tip, credentials, shown.as_ref())
         {
-            let vouches = self.is_vouched_for(&question) && self.agrees(&question, &answer);
+            let agrees = self.agrees(&question, &answer);
+            // An answer from before a witness came may also be from before that witness lost its store.
+            let accepts_all =
+                agrees && self.is_vouched_for(&self.witnesses.since_last_arrival(question));
+            if accepts_all {
+                self.witnesses.accept_all();
+            }
+            let vouches = accepts_all || (agrees && answer.counts_alone);
             self.witnesses.on_verdict(peer, vouches);
             if vouches {
                 self.on_informed_peer();
@@ -179,13 +190,13 @@ impl Chain {
         }
     }
 
-    /// Whether the answers to `question` allow a vote. No node can join at block 0, so a new network begins among empty
-    /// peers. But an empty peer may also have been wiped, and may join from this node. So it counts only if all witnesses agree.
+    /// Whether the answers to `question` allow a vote. A witness that is empty, or [may have a copy](super::origins) of a
+    /// stale chain, counts only if all witnesses agree. That is how a new network begins.
     fn is_vouched_for(&self, question: &Question) -> bool {
         let (answers, are_all) = self.witnesses.answers_to(question);
         let agrees = |answer: &Answer| self.agrees(question, answer);
-        let is_its_own = |answer: &&Answer| !answer.may_be_echo;
-        answers.iter().filter(is_its_own).any(agrees) || (are_all && answers.iter().all(agrees))
+        answers.iter().filter(|answer| answer.counts_alone).any(agrees)
+            || (are_all && answers.iter().all(agrees))
     }
 
     /// Whether a witness has shown a header after block `number` that this node cannot verify, as after a restart of the

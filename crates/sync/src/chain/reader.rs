@@ -167,10 +167,11 @@ impl ChainReader {
                 Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
             }
             Request::GetTip { number, .. } => {
-                let tip = self.tips.read().for_block(number);
+                let tips = *self.tips.read();
+                let tip = tips.for_block(number);
                 let has_reached = matches!(tip, Tip::At(tip) if tip.number >= number);
                 let header = if has_reached { self.header_to_show(number) } else { None };
-                Some(Response::Tip(tip, header.map(Box::new)))
+                Some(Response::Tip(tip, tips.credentials, header.map(Box::new)))
             }
             Request::GetAncestors { block, bytes } => {
                 // The disk is read under no lock.

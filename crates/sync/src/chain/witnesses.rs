@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{BlockRef, Header};
-use larkspur_wire::{Encoding, PeerId, Raw, Request, Tip};
+use larkspur_store::Origin;
+use larkspur_wire::{Credentials, Encoding, PeerId, Raw, Request, Tip};
 
 use super::Offer;
+use super::origins::Origins;
 use crate::clock::{Clock, TICK};
 use crate::config::{ANSWER_WAIT, Config};
 
@@ -44,8 +46,8 @@ pub(super) struct Answer {
     pub tip: Tip,
     /// Its header with the number after the question's parent.
     pub next: Option<BlockRef>,
-    /// Whether all that its sender knows may have come from this node.
-    pub may_be_echo: bool,
+    /// Whether it counts without the answers of the other witnesses.
+    pub counts_alone: bool,
 }
 
 /// A question that a witness has been sent. One without lark/4 gets two requests: for the next header, and for the parent's.
@@ -58,27 +60,20 @@ struct Asked {
     answer: Answer,
 }
 
-/// Where a witness has its chain from. A peer's first `Holding` comes before it can have joined over that connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Origin {
-    /// It has sent no `Holding` yet.
-    #[default]
-    Unseen,
-    /// Its first showed no state. Its next answer tells a peer in a heal from an empty one.
-    Doubtful,
-    /// It has been empty, and may join from this node.
-    Copy,
-    /// It had a chain when it came, or another has vouched for this node's since.
-    Own,
-}
-
 #[derive(Debug, Default)]
 struct Witness {
+    node: B256,
     speaks_lark_4: bool,
+    /// The last that it has given.
+    credentials: Option<Credentials>,
+    /// What stands in for those without lark/4: whether its first `Holding`, which comes before it can have joined
+    /// over this connection, named a state or blocks, or it has brought news since.
+    came_with_chain: Option<bool>,
+    /// Whether this node could vote at some time since the witness came with its present store.
+    is_accepted: bool,
     /// Its last `Holding`, and whether it has said that it is joining.
     offer: Offer,
     is_joining: bool,
-    origin: Origin,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
     /// When it was last asked, and the question if it still owes the answer.
@@ -89,37 +84,46 @@ struct Witness {
     has_missed_deadline: bool,
     /// Whether that answer vouched for the block that it was about.
     vouches: bool,
+    /// Whether any answer has, since it came. One that is asked just after a new block may not have that block yet.
+    has_vouched: bool,
     /// Whether it has been there since before the operator's word, which may be meant for the time after it has gone.
     precedes_word: bool,
 }
 
 impl Witness {
-    fn answer_to(&self, question: &Question) -> Option<Answer> {
+    fn answer_to(&self, question: &Question, origins: &Origins) -> Option<Answer> {
         let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
-        let may_be_echo = matches!(self.origin, Origin::Doubtful | Origin::Copy)
-            || matches!(answered.answer.tip, Tip::Empty(_));
-        let answer = Answer { may_be_echo, ..answered.answer };
+        let counts_alone = match answered.answer.tip {
+            Tip::Empty(_) => false,
+            // No node can join at block 0, so this one has begun the network too.
+            Tip::At(tip) if tip.number == 0 && origins.store_of(self.node).is_none() => true,
+            _ => self.is_accepted || self.has_own_chain(origins),
+        };
+        let answer = Answer { counts_alone, ..answered.answer };
         (answered.question.parent == question.parent).then_some(answer)
     }
 
-    fn has_state(&self) -> bool {
-        self.offer.roots.is_some() || self.offer.state_bytes.is_some()
+    /// Whether its chain is more than a copy of a stale one.
+    fn has_own_chain(&self, origins: &Origins) -> bool {
+        if self.speaks_lark_4 {
+            return self.credentials.is_some_and(|it| origins.counts(self.node, it));
+        }
+        // A release cannot open a later one's store, so a peer whose store is recorded has lost it.
+        self.came_with_chain == Some(true)
+            && !self.is_joining
+            && origins.store_of(self.node).is_none()
     }
 
-    /// Notes what the `tip` that it has just given shows of its origin.
-    fn learn_origin(&mut self, tip: Tip) {
-        let has_chain = matches!(tip, Tip::At(_) | Tip::Restarted(_));
-        if self.origin == Origin::Doubtful && self.speaks_lark_4 && has_chain && !self.has_state() {
-            self.origin = Origin::Own;
-        } else if self.origin == Origin::Doubtful || matches!(tip, Tip::Empty(_)) {
-            self.origin = Origin::Copy;
-        }
+    /// Whether it can vote itself. An earlier release does not say, and is given the benefit of the doubt.
+    fn can_vote(&self, origins: &Origins) -> bool {
+        self.credentials.map_or_else(|| self.has_own_chain(origins), |it| it.can_vote)
     }
 
     fn forget_answer(&mut self) {
         self.open = None;
         self.answered = None;
         self.vouches = false;
+        self.has_vouched = false;
         self.precedes_word = false;
     }
 
@@ -128,7 +132,7 @@ impl Witness {
     fn announced_tip(&self, asked: &Asked, parent: Option<BlockRef>, genesis: B256) -> Tip {
         let newest_block = self.offer.blocks.as_ref().map(|blocks| *blocks.end());
         let newest = self.offer.newest_root().max(newest_block);
-        let has_state = self.has_state();
+        let has_state = self.offer.roots.is_some() || self.offer.state_bytes.is_some();
         let is_of_block_1 = asked.question.parent.number == 0;
         match parent {
             _ if asked.answer.next.is_some() || newest >= Some(asked.question.number()) => {
@@ -150,7 +154,10 @@ pub(crate) struct Witnesses {
     are_remembered: bool,
     genesis: B256,
     peers: BTreeMap<PeerId, Witness>,
+    origins: Origins,
     next_id: u64,
+    /// What that was when the last witness came.
+    arrival_id: u64,
     /// Whether the operator's word stands in for their answers.
     has_operators_word: bool,
     now: Duration,
@@ -165,7 +172,9 @@ impl Witnesses {
             are_remembered,
             genesis: config.network.genesis_hash(),
             peers: BTreeMap::new(),
+            origins: Origins::default(),
             next_id: FIRST_ID,
+            arrival_id: FIRST_ID,
             has_operators_word: false,
             now: Duration::ZERO,
         }
@@ -212,9 +221,12 @@ impl Witnesses {
     }
 
     /// Notes that `peer`, which has just connected, is a witness.
-    pub(crate) fn add(&mut self, peer: PeerId, speaks_lark_4: bool) {
+    pub(crate) fn add(&mut self, peer: PeerId, node: B256, speaks_lark_4: bool) {
         if self.are_needed() {
-            self.peers.insert(peer, Witness { speaks_lark_4, ..Witness::default() });
+            let is_accepted = self.has_operators_word;
+            self.peers
+                .insert(peer, Witness { node, speaks_lark_4, is_accepted, ..Witness::default() });
+            self.arrival_id = self.next_id;
         }
     }
 
@@ -223,33 +235,54 @@ impl Witnesses {
     }
 
     pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer) {
-        let is_vouched_for = self.is_vouched_for();
-        let Some(witness) = self.peers.get_mut(&peer) else { return };
-        witness.offer = offer.clone();
-        if witness.origin != Origin::Unseen {
-            return;
-        }
-        if is_vouched_for || witness.has_state() {
-            witness.origin = Origin::Own;
-        } else {
-            witness.origin = Origin::Doubtful;
-            witness.asked_at = None;
+        if let Some(witness) = self.peers.get_mut(&peer) {
+            witness.offer = offer.clone();
+            witness.came_with_chain.get_or_insert(*offer != Offer::default());
         }
     }
 
     pub(crate) fn on_joining(&mut self, peer: PeerId) {
-        let is_vouched_for = self.is_vouched_for();
         if let Some(witness) = self.peers.get_mut(&peer) {
             witness.is_joining = true;
-            if !is_vouched_for {
-                witness.origin = Origin::Copy;
-            }
         }
     }
 
-    /// Whether a copy of this node's chain is as good as any other.
-    fn is_vouched_for(&self) -> bool {
-        self.does_one_vouch() || self.has_operators_word
+    pub(super) fn set_origins(&mut self, origins: Origins) {
+        self.origins = origins;
+    }
+
+    /// What the store must keep.
+    pub(super) fn origin(&self) -> &Origin {
+        self.origins.record()
+    }
+
+    /// What this node says of itself when it answers.
+    pub(super) fn own_credentials(&self) -> Credentials {
+        let Origin { born_ms, is_vouched_for, .. } = *self.origin();
+        let has_answer = self.does_one_vouch() && self.peers.values().all(|it| it.is_accepted);
+        let can_vote = has_answer || self.has_operators_word || !self.are_needed();
+        Credentials { born_ms, is_vouched_for, can_vote }
+    }
+
+    /// The same `question`, to which only answers count that were asked for after all the connected witnesses had come.
+    pub(super) fn since_last_arrival(&self, question: Question) -> Question {
+        Question { first_id: question.first_id.max(self.arrival_id), ..question }
+    }
+
+    /// Notes that this node's chain is the network's. Whatever the connected witnesses have forgotten is then in it.
+    pub(super) fn accept_all(&mut self) {
+        for witness in self.peers.values_mut() {
+            witness.is_accepted = true;
+        }
+        self.record_stores();
+    }
+
+    fn record_stores(&mut self) {
+        for witness in self.peers.values().filter(|it| it.is_accepted && !self.are_remembered) {
+            if witness.credentials.is_some() || !witness.speaks_lark_4 {
+                self.origins.set_store_of(witness.node, witness.credentials.map(|it| it.born_ms));
+            }
+        }
     }
 
     /// Notes that `peer` has shown a signed header with this `number`, which is dated in our future.
@@ -272,15 +305,17 @@ impl Witnesses {
     pub(super) fn on_operators_word(&mut self) {
         self.has_operators_word = self.are_named();
         for witness in self.peers.values_mut() {
-            witness.precedes_word = witness.vouches;
-            witness.origin = Origin::Own;
+            witness.precedes_word = witness.has_vouched;
         }
+        self.origins.on_vouched_for();
+        self.accept_all();
         self.release_remembered();
     }
 
     /// Notes that `peer` has shown a trusted header that it cannot have got from us.
     pub(super) fn on_news(&mut self, peer: PeerId) {
-        if self.contains(peer) {
+        if let Some(witness) = self.peers.get_mut(&peer) {
+            witness.came_with_chain = Some(true);
             self.has_operators_word = false;
         }
     }
@@ -299,14 +334,18 @@ impl Witnesses {
 
     /// The answers to `question`, and whether every witness has given one.
     pub(super) fn answers_to(&self, question: &Question) -> (Vec<Answer>, bool) {
-        let answers = Vec::from_iter(self.peers.values().filter_map(|it| it.answer_to(question)));
+        let answers = Vec::from_iter(
+            self.peers.values().filter_map(|it| it.answer_to(question, &self.origins)),
+        );
         let are_all = answers.len() >= self.count;
         (answers, are_all)
     }
 
     /// Whether some witness that has kept its deadlines has yet to answer `question`.
     pub(super) fn expect_an_answer(&self, question: &Question) -> bool {
-        let may_answer = |it: &Witness| !it.has_missed_deadline && it.answer_to(question).is_none();
+        let may_answer = |it: &Witness| {
+            !it.has_missed_deadline && it.answer_to(question, &self.origins).is_none()
+        };
         self.are_needed() && self.peers.values().any(may_answer)
     }
 
@@ -324,8 +363,12 @@ impl Witnesses {
             return requests;
         }
         for (&peer, witness) in &mut self.peers {
-            let is_new = is_urgent && witness.answer_to(&question).is_none();
-            let is_due = is_new || witness.asked_at.is_none_or(|at| self.now >= at + interval);
+            let is_new = is_urgent && witness.answer_to(&question, &self.origins).is_none();
+            // Nor must a witness that has just come wait to be accepted.
+            let is_outdated = witness.answered.as_ref().is_some_and(|it| it.id < self.arrival_id);
+            let is_due = is_new
+                || is_outdated
+                || witness.asked_at.is_none_or(|at| self.now >= at + interval);
             if witness.open.is_some() || !is_due {
                 continue;
             }
@@ -365,6 +408,7 @@ impl Witnesses {
         peer: PeerId,
         number: u64,
         tip: Tip,
+        credentials: Option<Credentials>,
         header: Option<&Header>,
     ) -> Option<(Question, Answer)> {
         let witness = self.peers.get_mut(&peer)?;
@@ -391,11 +435,19 @@ impl Witnesses {
             };
             asked.answer.tip = witness.announced_tip(&asked, parent, self.genesis);
         }
-        witness.learn_origin(asked.answer.tip);
-        let answered = (asked.question, asked.answer);
+        if let Some(credentials) = credentials.filter(|_| witness.speaks_lark_4) {
+            let before = witness.credentials.replace(credentials);
+            if before.is_some_and(|before| before.born_ms != credentials.born_ms) {
+                witness.is_accepted = self.has_operators_word;
+                self.arrival_id = self.next_id;
+            }
+        }
+        let question = asked.question;
         witness.answered = Some(asked);
         witness.has_missed_deadline = false;
-        Some(answered)
+        let answer = witness.answer_to(&question, &self.origins)?;
+        self.record_stores();
+        Some((question, answer))
     }
 
     /// Notes whether the answer that `peer` has just given `vouches`. If so, the node depends on its witnesses again.
@@ -403,9 +455,10 @@ impl Witnesses {
         let Some(witness) = self.peers.get_mut(&peer) else { return };
         witness.vouches = vouches;
         if vouches {
+            witness.has_vouched = true;
             self.has_operators_word &= witness.precedes_word;
-            for witness in self.peers.values_mut() {
-                witness.origin = Origin::Own;
+            if witness.can_vote(&self.origins) {
+                self.origins.on_vouched_for();
             }
             self.release_remembered();
         }

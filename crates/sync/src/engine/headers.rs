@@ -60,17 +60,19 @@ impl Engine {
 
     pub(super) fn on_answer(&mut self, from: PeerId, id: u64, raw: &Raw) {
         let Some(number) = self.chain.witnesses().number_owed(from, id) else { return };
-        let (tip, header) = match Response::decode(raw) {
-            Ok(Response::Tip(tip, header)) => (tip, header.map(|header| *header)),
+        let (tip, credentials, header) = match Response::decode(raw) {
+            Ok(Response::Tip(tip, credentials, header)) => {
+                (tip, credentials, header.map(|header| *header))
+            }
             Ok(Response::Blocks(blocks)) => {
-                (Tip::Unknown, blocks.into_iter().next().map(|(header, _)| header))
+                (Tip::Unknown, None, blocks.into_iter().next().map(|(header, _)| header))
             }
             _ => return self.on_lie(from, &"a malformed answer to a request for a header"),
         };
         if header.as_ref().is_some_and(|signed| signed.header.number != number) {
             return self.on_lie(from, &"another header than was asked for");
         }
-        if let Err(untrusted) = self.chain.on_answer(from, number, tip, header) {
+        if let Err(untrusted) = self.chain.on_answer(from, number, tip, credentials, header) {
             self.recorder.on_rejected_header(untrusted);
             self.on_lie(from, &untrusted);
         }

@@ -12,7 +12,9 @@ use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Job, Now, PeerId, Ready, Reputation, Resume, Subnet,
 };
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Fingerprints, Kind, Tree};
-use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response, Tip};
+use larkspur_wire::{
+    Class, Credentials, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response, Tip,
+};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -62,9 +64,14 @@ impl Exchange {
 
     /// Answers only a request for the tip, with `tip` and no header.
     pub(crate) fn show_tip(&mut self, tip: Tip) -> bool {
+        self.show_tip_as(tip, crate::chain::VETERAN)
+    }
+
+    /// The same, from a peer with these `credentials`.
+    pub(crate) fn show_tip_as(&mut self, tip: Tip, credentials: Credentials) -> bool {
         let is_asked = matches!(self.request, Request::GetTip { .. });
         if is_asked {
-            self.response = Response::Tip(tip, None);
+            self.response = Response::Tip(tip, Some(credentials), None);
         }
         is_asked
     }
@@ -312,7 +319,8 @@ impl Joiner {
             self.handle(Event::SpeaksLark3(peer));
         }
         if self.witnesses.contains(&peer) {
-            self.handle(Event::Witness { peer, speaks_lark_4: !is_released });
+            let node = B256::with_last_byte(peer as u8);
+            self.handle(Event::Witness { peer, node, speaks_lark_4: !is_released });
         }
     }
 

@@ -8,7 +8,7 @@ use larkspur_chain::{Block, BlockRef, Header, SignedHeader, TrustedHeader, ances
 use larkspur_state::Validators;
 use larkspur_store::{Reader, Result, Store, View};
 use larkspur_trie::{NodeName, Path, Tree};
-use larkspur_wire::{Chunks, Encoding, Gossip, Request, Response, Tip, WantedChunks};
+use larkspur_wire::{Chunks, Credentials, Encoding, Gossip, Request, Response, Tip, WantedChunks};
 
 use super::forger;
 
@@ -153,7 +153,12 @@ impl Replica {
         }
         if let Request::GetTip { number, .. } = *request {
             let tip = self.newest().map_or(Tip::Unknown, |newest| Tip::At(newest.block_ref()));
-            return Response::Tip(tip, self.header(number).cloned().map(Box::new));
+            let credentials = Credentials { born_ms: 1, is_vouched_for: true, can_vote: true };
+            return Response::Tip(
+                tip,
+                Some(credentials),
+                self.header(number).cloned().map(Box::new),
+            );
         }
         if let Request::GetChunks { wanted, bytes } = request {
             let recent = self.recent.iter().map(|(signed, block)| (&signed.header, block));

@@ -68,7 +68,8 @@ impl Joiner {
                 self.tell(EngineEvent::SpeaksLark3(link), env);
             }
             if self.is_witness(link, env) {
-                self.tell(EngineEvent::Witness { peer: link, speaks_lark_4: true }, env);
+                let node = other.id();
+                self.tell(EngineEvent::Witness { peer: link, node, speaks_lark_4: true }, env);
             }
             self.poll_within(POLL_AFTER_CHANGE, env);
         }

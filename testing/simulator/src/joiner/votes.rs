@@ -49,7 +49,7 @@ impl Votes {
         match Response::decode(raw) {
             Ok(Response::Blocks(blocks)) => blocks.iter().for_each(|(it, _)| self.on_shown(it)),
             Ok(Response::Handovers(headers)) => headers.iter().for_each(|it| self.on_shown(it)),
-            Ok(Response::Tip(tip, header)) => {
+            Ok(Response::Tip(tip, _, header)) => {
                 if let Some(header) = header {
                     self.on_shown(&header);
                 }

@@ -65,6 +65,18 @@ fn the_operators_word_outlasts_the_answers_of_a_witness_that_is_about_to_be_stop
 }
 
 #[test]
+fn the_operators_word_outlasts_a_witness_that_was_one_block_behind_when_the_word_was_given() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    meet(&mut joiner, &chain, &chain.headers[1]);
+    submit_real(&mut joiner, &chain, 2).unwrap();
+    joiner.run_for(&chain, A_WHILE, |it| it.show_header(&chain.headers[..2]));
+    go_on(&mut joiner, &chain, 2).unwrap();
+    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::CaughtUp);
+    joiner.disconnect(5);
+    assert_eq!(submit_and_wait(&mut joiner, &chain, &chain.headers[3]), Ok(()));
+}
+
+#[test]
 fn a_peer_that_is_not_named_cannot_end_the_operators_word() {
     let (mut joiner, chain) = back_at_block_1(1);
     joiner.turn(&chain, |_| false);

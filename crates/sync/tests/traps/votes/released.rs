@@ -82,3 +82,23 @@ fn a_later_header_of_a_released_witness_that_says_that_it_holds_nothing_bars_the
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
     assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::Behind(2));
 }
+
+#[test]
+fn a_released_witness_counts_without_the_others_only_if_it_came_with_a_state_or_blocks() {
+    let healing = Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None };
+    for (first_holding, counts) in [(COMPLETE, true), (healing, true), (EMPTY, false)] {
+        let (mut joiner, chain) = back_at_block_1(2);
+        joiner.witnesses = vec![5, 6];
+        joiner.released.push(6);
+        joiner.connect_quietly(6);
+        joiner.gossip(6, &first_holding);
+        joiner.gossip(6, &COMPLETE);
+        let new = signed_again(&joiner, &chain, 2);
+        let answer = submit_beside_a_follower(&mut joiner, &chain, &new);
+        assert_eq!(answer.is_ok(), counts, "{first_holding:?}");
+        if !counts {
+            hear_of(&mut joiner, &chain, &chain.headers[1]);
+            assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
+        }
+    }
+}

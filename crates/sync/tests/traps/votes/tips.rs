@@ -10,7 +10,7 @@ fn tip(joiner: &Joiner) -> Tip {
 
 fn tip_for_block(joiner: &Joiner, number: u64) -> Tip {
     match joiner.engine.chain().answer(&Request::GetTip { number, bytes: 0 }) {
-        Some(Response::Tip(tip, _)) => tip,
+        Some(Response::Tip(tip, ..)) => tip,
         other => panic!("{other:?}"),
     }
 }

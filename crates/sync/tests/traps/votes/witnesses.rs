@@ -418,19 +418,6 @@ fn a_block_that_waits_at_a_nodes_start_is_refused_when_a_peer_that_it_remembers_
 }
 
 #[test]
-fn a_witness_that_may_have_joined_from_this_node_counts_only_once_another_has_vouched() {
-    let (mut joiner, chain) = back_at_block_1(2);
-    joiner.witnesses = vec![5, 6];
-    joiner.connect_quietly(6);
-    joiner.gossip(6, &Gossip::Have(Have { is_joining: true, ..Have::default() }));
-    assert_eq!(verdict_in_a_while(&mut joiner, &chain), CatchUp::NotHeard);
-    let new = signed_again(&joiner, &chain, 2);
-    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Err(Rejection::NotHeard(1)));
-    hear_of(&mut joiner, &chain, &chain.headers[1]);
-    assert_eq!(submit_beside_a_follower(&mut joiner, &chain, &new), Ok(()));
-}
-
-#[test]
 fn a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once() {
     let (mut joiner, chain) = back_at_block_1(2);
     joiner.connect_quietly(5);
@@ -445,22 +432,4 @@ fn a_node_that_nobody_has_vouched_for_asks_about_its_next_block_at_once() {
     follow(&mut joiner, &chain, 2);
     joiner.run(&chain, answer, |joiner| has_asked(joiner, 3));
     assert!(joiner.now < asked_at + Duration::from_millis(900), "{:?}", joiner.now - asked_at);
-}
-
-#[test]
-fn a_witness_that_first_holds_nothing_counts_by_itself_only_if_it_then_shows_that_it_is_in_a_heal()
-{
-    for is_in_heal in [false, true] {
-        let (mut joiner, chain) = back_at_block_1(2);
-        let tip = Tip::At(chain.headers[1].block_ref());
-        joiner.connect_quietly(5);
-        joiner.gossip(5, &EMPTY);
-        // A joiner with `--plain-snap` does not say that it is joining.
-        let first = if is_in_heal { tip } else { Tip::Unknown };
-        joiner.run_for(&chain, Duration::from_millis(200), |it| it.show_tip(first));
-        joiner.gossip(5, &COMPLETE);
-        let new = signed_again(&joiner, &chain, 2);
-        let verdict = submit_among(&mut joiner, &chain, &new, |it| it.show_tip(tip));
-        assert_eq!(verdict, if is_in_heal { Ok(()) } else { Err(Rejection::NotHeard(1)) });
-    }
 }
