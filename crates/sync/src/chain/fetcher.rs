@@ -131,7 +131,7 @@ impl Fetcher {
         self.wanted = next..next;
         self.lacking.clear();
         self.waits_for_saving = false;
-        let Some(newest) = chain.headers().newest() else { return };
+        let Some(newest) = chain.last_to_fetch() else { return };
         self.newest = newest.number;
         if !chain.can_check_block(next) {
             return;

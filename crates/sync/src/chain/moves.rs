@@ -33,7 +33,24 @@ impl Chain {
                 self.want_link_to(anchor.block_ref(), header);
             }
         }
+        if let Some(early) = self.headers().newest().filter(|it| self.is_from_future(it)) {
+            self.want_link_to(anchor.block_ref(), early);
+        }
         self.is_crossing = self.is_crossing || self.may_cross_from(&anchor);
+    }
+
+    /// The newest header that blocks are fetched up to. One from the future halts no node if it is of a second chain, so
+    /// its blocks would be dropped and fetched without end. Its links come first.
+    pub(super) fn last_to_fetch(&self) -> Option<&TrustedHeader> {
+        let may_be_astray = |header: &TrustedHeader| match self.known.relate_to_anchor(header) {
+            Some(Relation::Conflict) => true,
+            Some(Relation::Unlinked(_)) => self
+                .known
+                .anchor()
+                .is_some_and(|it| !self.is_gap_unfillable(it.block_ref(), header)),
+            _ => false,
+        };
+        self.headers().window().rfind(|it| !self.is_from_future(it) || !may_be_astray(it))
     }
 
     fn want_link_to(&self, lower: BlockRef, upper: &Header) {

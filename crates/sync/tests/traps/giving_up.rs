@@ -14,7 +14,7 @@ use crate::floor::{assert_keeps, date, meet_peer_at};
 use crate::going_back::{
     LATER_MS, assert_halts_at, at_block, connect_at_head, sign_a_second_chain,
 };
-use crate::joiner::{Exchange, Joiner, TURN, options};
+use crate::joiner::{Exchange, Joiner, options};
 use crate::losses::{log_files, lose_saved_block, lose_the_block_log, lose_the_end_of_the_log};
 
 #[test]
@@ -186,8 +186,7 @@ fn known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_a
 }
 
 #[test]
-#[should_panic = "a block is fetched again"]
-fn known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once() {
+fn a_misdated_block_of_a_second_chain_is_not_fetched() {
     let (mut joiner, mut chain) = at_block(2, true);
     let own = chain.headers[2].clone();
     date(&mut chain, &[0, 1, LATER_MS, LATER_MS]);
@@ -196,7 +195,5 @@ fn known_issue_a_misdated_block_of_a_second_chain_is_fetched_only_once() {
     offer_blocks(&mut joiner, &chain, None);
     let fetched = times_fetched(&mut joiner, &chain, 3);
     assert_keeps(&joiner, &own);
-    let turns = Duration::from_secs(2).div_duration_f64(TURN) as usize;
-    assert!(fetched <= turns, "it is worse: {fetched} times in {turns} round trips");
-    assert!(fetched <= 1, "a block is fetched again");
+    assert_eq!(fetched, 0);
 }
