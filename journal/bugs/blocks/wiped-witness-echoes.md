@@ -52,6 +52,7 @@ All four come from guessing a fact that the witness knows: whether it has begun 
 
 [Each store now has a name](../../a-witness-names-its-store.md), which its node gives with every answer, and the guessing is gone. That entry has the cost and what is left.
 Reading showed three more ways to the same loss, which the fix also closes: the wiped node could itself vote on the stale node's word, it could run `init` again, or it could be restored from a backup.
+On real nodes, both the stale node and the other made a second block in each of those cases before the fix, and neither does now.
 
 The scripts of the second and third testers show nothing in any of their eight forms, and their controls pass.
 The tests are in `origins.rs` in `crates/sync/tests/traps/votes/`, and the last in `released.rs` beside it.
