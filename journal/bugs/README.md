@@ -53,7 +53,6 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A power cut can leave the probe for room in the folder](room/probe-outlasts-a-power-cut.md) | `known_issue_a_power_cut_while_a_node_probes_for_room_leaves_no_probe_in_its_folder` |
 | [Two synced nodes with one key push each other off their peer, with no warning](connections/twins-get-no-warning.md) | `known_issue_synced_nodes_that_share_a_key_warn_of_that` |
 | [The status says `downloading` just after a full disk or a rollback](operating/downloading-after-a-reopening.md) | `known_issue_a_complete_node_is_not_said_to_download_while_its_store_is_reopened` |
-| [A node that has given up its block fetches saved blocks again after a crash](blocks/saved-blocks-after-giving-up.md) | `known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash` |
 | [Without parity, a merged page does not come back after a compaction](../one-recovery.md#what-is-left) | `known_issue_a_merged_page_without_parity_comes_back_from_its_old_pages_after_a_compaction` |
 | [A kill can cost the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_kill_at_any_call` |
 | [A stop after a very large deletion costs the older roots](damage/stop-costs-older-roots.md) | `known_issue_every_held_root_outlasts_a_stop_after_a_block_that_destroys_many_pages` |

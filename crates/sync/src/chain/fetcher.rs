@@ -158,7 +158,7 @@ impl Fetcher {
                 }
             }
             self.wanted.end = number + 1;
-            if !self.blocks.contains(number) {
+            if !self.blocks.contains(number) && !chain.may_have_saved(number) {
                 self.lacking.push(number);
             }
         }
@@ -230,6 +230,7 @@ impl Fetcher {
             offered.as_ref().is_some_and(|offered| offered.contains(number))
                 && !self.asked.contains(number)
                 && !self.blocks.contains(*number)
+                && self.lacking.binary_search(number).is_ok()
         };
         let is_free = |number: &u64| is_free_in(&peer.blocks, number);
         let is_header_due =

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{Bytes, keccak256};
-use larkspur_chain::{Header, SignedHeader, TrustedHeader, Verdict};
+use alloy_primitives::{B256, Bytes, keccak256};
+use larkspur_chain::{BlockRef, Header, SignedHeader, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, SavedBlock, Submitted};
 
 use super::origins::Origins;
@@ -232,21 +232,39 @@ impl Chain {
             restore(self, saved);
         }
         for saved in std::mem::take(&mut self.unlinked_blocks) {
-            if self.leads_to(&saved.signed.header) {
+            if self.named_hash(saved.number()) == Some(saved.signed.header.hash()) {
                 restore(self, saved);
             } else if saved.number() >= self.headers().oldest_number() {
                 self.unlinked_blocks.push(saved);
             }
         }
+        if let Some((lower, upper)) = self.gap_above_saved() {
+            self.want_link(lower, upper);
+        }
     }
 
-    /// Whether `header` is among the trusted headers, or is the parent of one.
-    fn leads_to(&self, header: &Header) -> bool {
+    /// The hash of block `number`, if a trusted header has it or names it, or links lead there from the newest.
+    fn named_hash(&self, number: u64) -> Option<B256> {
         let headers = self.headers();
-        let child = header.number.checked_add(1).and_then(|number| headers.get(number));
-        let named =
-            [headers.get(header.number).map(TrustedHeader::hash), child.map(|it| it.parent)];
-        named.into_iter().flatten().any(|hash| hash == header.hash())
+        let child = number.checked_add(1).and_then(|number| headers.get(number));
+        let named = child.map(|it| it.parent).or(headers.get(number).map(TrustedHeader::hash));
+        named.or_else(|| self.known.ancestor_at(number, headers.newest()?.parent_ref()?))
+    }
+
+    /// Whether a saved block has this `number`, and the links that show its chain are on their way.
+    pub(super) fn may_have_saved(&self, number: u64) -> bool {
+        self.unlinked_blocks.iter().any(|saved| saved.number() == number)
+            && self.named_hash(number).is_none()
+            && self
+                .gap_above_saved()
+                .is_some_and(|(lower, upper)| !self.is_link_unfillable(lower, upper))
+    }
+
+    /// The lowest saved block whose chain is not known, and the block that links must lead from.
+    fn gap_above_saved(&self) -> Option<(BlockRef, BlockRef)> {
+        let lowest = &self.unlinked_blocks.last()?.signed.header;
+        let upper = self.headers().newest()?.parent_ref().filter(|it| it.number > lowest.number)?;
+        Some((BlockRef { number: lowest.number, hash: lowest.hash() }, upper))
     }
 
     /// Checks and takes in the header of a download's last pivot.

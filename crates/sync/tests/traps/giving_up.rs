@@ -163,8 +163,7 @@ fn offer_blocks(joiner: &mut Joiner, chain: &Chain, roots: Option<RangeInclusive
 }
 
 #[test]
-#[should_panic = "a block is fetched again"]
-fn known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash() {
+fn a_node_that_has_given_up_its_block_fetches_no_saved_block_again_after_a_crash() {
     let (mut joiner, mut chain) = at_block(4, true);
     let last = chain.head().clone();
     sign_a_second_chain(&mut joiner, &mut chain, LATER_MS);
@@ -181,7 +180,6 @@ fn known_issue_a_node_that_has_given_up_its_block_fetches_no_saved_block_again_a
     });
     offer_blocks(&mut joiner, &chain, Some(12..=12));
     let fetched = times_fetched(&mut joiner, &chain, 7);
-    assert!(fetched <= 1, "it is worse: {fetched} times");
     assert_eq!(fetched, 0, "a block is fetched again");
 }
 
