@@ -111,8 +111,10 @@ impl Engine {
         let fellows = self.peers.iter().filter(|(_, peer)| peer.is_joining());
         let fellows = BTreeSet::from_iter(fellows.map(|(id, _)| id));
         if !is_sharing {
-            if !fellows.is_empty()
-                && let Some(raw) = self.hints.tell_place(syncer.keep_convoy(&self.peers), now)
+            if fellows.is_empty() {
+                syncer.leave_convoy();
+            } else if let Some(raw) =
+                self.hints.tell_place(syncer.keep_convoy(&self.peers, now), now)
             {
                 self.actions
                     .extend(fellows.into_iter().map(|peer| Action::Send(peer, raw.clone())));

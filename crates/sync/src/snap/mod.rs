@@ -14,6 +14,7 @@ mod frontier;
 mod heal;
 mod hurry;
 mod known;
+mod lanes;
 mod pardons;
 mod passes;
 mod picker;
@@ -37,6 +38,7 @@ use self::debts::DebtQueue;
 use self::doubt::Doubt;
 pub(crate) use self::heal::Heal;
 use self::heal::{Healed, Scope};
+pub(crate) use self::lanes::Lanes;
 pub(crate) use self::pardons::Pardons;
 pub(crate) use self::prefetch::PrefetchResults;
 use self::ranges::Ranges;
@@ -69,6 +71,8 @@ pub(crate) struct SnapSync {
     heal: Heal,
     doubt: Doubt,
     sharing: Sharing,
+    /// Present while the download is in a convoy.
+    pub(crate) lanes: Option<Lanes>,
     /// The heal passes that moves of the pivot have cut short, or that ended late, since the store was last
     /// complete in good time.
     passes_lost: u32,
@@ -116,6 +120,7 @@ impl SnapSync {
             heal: Heal::new(config),
             doubt: Doubt::default(),
             sharing: Sharing::new(nodes, config),
+            lanes: None,
             passes_lost: 0,
             has_unconfirmed: false,
             doubts_debts: false,
@@ -268,6 +273,7 @@ impl SnapSync {
         self.root = root;
         self.stored_bytes = stored_bytes.unwrap_or(self.stored_bytes);
         self.sharing.on_complete();
+        self.lanes = None;
         self.heal.forget();
         self.doubt = Doubt::default();
     }

@@ -7,6 +7,7 @@ use alloy_primitives::B256;
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
+use super::lanes::Lane;
 use super::picker::{Picker, complement, within, without};
 use crate::crowd::Item;
 use crate::ewma::Ewma;
@@ -69,6 +70,21 @@ impl Ranges {
     /// Takes a span of about `size` bytes, and says what is expected of it.
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
         self.take_within(Span { first: self.next_key()?, ..Span::ALL }, size)
+    }
+
+    /// The same within a `lane`, if one is given. These are the ranges of the tree of `account`.
+    pub(super) fn take_in(
+        &mut self,
+        lane: Option<Lane<'_>>,
+        account: B256,
+        size: usize,
+    ) -> Option<(Span, usize)> {
+        let Some((lane, bytes)) = lane.zip(self.total_bytes()) else { return self.take(size) };
+        let first = self.next_key()?;
+        let mut regions = lane.regions(account, bytes, first);
+        regions.find_map(|region| {
+            self.take_within(Span { first: first.max(region.first), ..region }, size)
+        })
     }
 
     /// The first key of the span that is taken next.

@@ -34,20 +34,27 @@ impl SnapSync {
         if is_hurried && !peer.sends_diffs {
             heal.give_up_small_trees(debts);
         }
+        let lane = self.lanes.as_ref().and_then(|lanes| lanes.of(peer.id));
+        // Rolling forward waits for the storage of earlier pivots.
+        let debts_lane = lane.filter(|_| !debts.has_requests_before(pivot.number));
         let assignment = match self.is_heals_turn {
-            true => heal.take(peer, is_hurried, debts).or_else(|| debts.take(peer)),
-            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried, debts)),
+            true => heal.take(peer, is_hurried, debts).or_else(|| debts.take_in(debts_lane, peer)),
+            false => debts.take_in(debts_lane, peer).or_else(|| heal.take(peer, is_hurried, debts)),
         };
         if let Some(assignment) = assignment {
             self.is_heals_turn =
                 !matches!(assignment.task, Task::Heal { .. } | Task::Prefetch { .. });
             return Some(assignment);
         }
-        if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
-            return None;
-        }
-        let (span, expected) = self.accounts.take(peer.bytes)?;
-        Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
+        let may_request = self.debt_limit.may_request(self.debts.payable(), &self.accounts);
+        let mut accounts = |lane| {
+            let taken = may_request.then(|| self.accounts.take_in(lane, B256::ZERO, peer.bytes));
+            let (span, expected) = taken??;
+            Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
+        };
+        // A server that has run too far ahead helps the others.
+        accounts(lane)
+            .or_else(|| lane.and_then(|_| self.debts.take(peer).or_else(|| accounts(None))))
     }
 
     /// See [`Heal::set_fellows`](super::Heal::set_fellows).

@@ -7,6 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{DebtQueue, TREE_BYTES};
+use crate::snap::lanes::Lane;
 use crate::snap::picker::Picker;
 use crate::snap::tasks::first_held;
 use crate::task::{Assignment, Capacity, Pivot, Task};
@@ -17,21 +18,50 @@ const MAX_TREES: usize = (MAX_UNASKED_BYTES - 128) / 33;
 impl DebtQueue {
     /// Work for `peer`: code, or storage at a pivot that it holds.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        self.codes.take(peer).or_else(|| self.take_storage(peer))
+        self.take_in(None, peer)
+    }
+
+    /// The same with storage only from a `lane`, if one is given.
+    pub(crate) fn take_in(
+        &mut self,
+        lane: Option<Lane<'_>>,
+        peer: &Capacity,
+    ) -> Option<Assignment> {
+        self.codes.take(peer).or_else(|| self.take_storage(lane, peer))
     }
 
     /// A batch of trees that nothing has been asked of, or else the next span of one tree.
-    fn take_storage(&mut self, peer: &Capacity) -> Option<Assignment> {
+    fn take_storage(&mut self, lane: Option<Lane<'_>>, peer: &Capacity) -> Option<Assignment> {
         let (pivot, accounts) = first_held(&self.storage.requestable, peer)?;
-        let first = accounts.clone().next()?;
-        if self.entries[&first].is_untouched() {
-            let untouched = accounts.filter(|account| self.entries[account].is_untouched());
-            let accounts = Vec::from_iter(untouched.take(self.fit(peer).0));
-            return Some(self.take_trees(&accounts, pivot, peer));
-        }
+        let is_new = |account: &B256| self.entries[account].is_untouched();
+        let is_own = |account: &B256| lane.is_none_or(|lane| lane.has(*account));
+        let looks = if lane.is_some() { MAX_TREES } else { usize::MAX };
+        let accounts = accounts.take(looks).filter(|account| !is_new(account) || is_own(account));
+        let begun = Vec::from_iter(
+            accounts.clone().take_while(|account| !is_new(account)).take(if lane.is_some() {
+                looks
+            } else {
+                1
+            }),
+        );
         drop(accounts);
-        let (span, expected) = self.edit(first, |entry| entry.ranges.take(peer.bytes))??;
-        Some(Assignment::new(self.task(&[first], span, pivot), pivot, expected, peer.bytes))
+        for account in begun {
+            let taken = self.edit(account, |entry| entry.ranges.take_in(lane, account, peer.bytes));
+            if let Some((span, expected)) = taken? {
+                return Some(Assignment::new(
+                    self.task(&[account], span, pivot),
+                    pivot,
+                    expected,
+                    peer.bytes,
+                ));
+            }
+        }
+        let (_, accounts) = first_held(&self.storage.requestable, peer)?;
+        let new = accounts
+            .take(looks)
+            .filter(|account| self.entries[account].is_untouched() && is_own(account));
+        let new = Vec::from_iter(new.take(self.fit(peer).0));
+        (!new.is_empty()).then(|| self.take_trees(&new, pivot, peer))
     }
 
     /// Code or storage that is confirmed at `pivot`, as `picker` chooses.

@@ -1,0 +1,63 @@
+//! Which server is asked for which keys in a convoy.
+//!
+//! A server's cache helps a convoy only if its joiners ask that server for the same keys. So each region of a tree is
+//! in the *lane* of one server, by a lot that comes out the same for all who have that server.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use alloy_primitives::{B256, U256};
+use larkspur_trie::Span;
+use larkspur_wire::PeerId;
+
+use crate::Subnet;
+
+/// A region has about this many bytes, which is a few requests.
+const REGION_BYTES: f64 = 4e6;
+
+/// A server runs ahead of the others by at most this many regions for each lane.
+const REGIONS_AHEAD: usize = 4;
+
+/// The servers that have lanes. Those of one subnet share theirs.
+#[derive(Debug)]
+pub(crate) struct Lanes(pub BTreeMap<PeerId, Subnet>);
+
+impl Lanes {
+    /// That of `peer`, if it has one.
+    pub(super) fn of(&self, peer: PeerId) -> Option<Lane<'_>> {
+        Some(Lane { lanes: self, own: *self.0.get(&peer)? })
+    }
+}
+
+/// One server's share of all keys.
+#[derive(Clone, Copy)]
+pub(crate) struct Lane<'a> {
+    lanes: &'a Lanes,
+    own: Subnet,
+}
+
+impl Lane<'_> {
+    /// Whether it has the region or small tree with this `name`.
+    pub(super) fn has(&self, name: B256) -> bool {
+        let lot = |it: &&Subnet| BuildHasherDefault::<DefaultHasher>::new().hash_one((it, name));
+        self.lanes.0.values().max_by_key(lot) == Some(&self.own)
+    }
+
+    /// Its regions from the one with key `first` on, as far as it may run ahead. They are of the tree of `account`,
+    /// which has so many `bytes`.
+    pub(super) fn regions(
+        &self,
+        account: B256,
+        bytes: f64,
+        first: B256,
+    ) -> impl Iterator<Item = Span> {
+        let bits = libm::log2(bytes / REGION_BYTES).round().clamp(0.0, 64.0) as usize;
+        let region = move |key: B256| {
+            let (key, low) = (U256::from_be_bytes(key.0), U256::MAX >> bits);
+            Span { first: (key & !low).into(), last: (key | low).into() }
+        };
+        let next = move |span: &Span| Some(region(Span::ALL.after(&span.last)?.first));
+        let all = std::iter::successors(Some(region(first)), next);
+        all.take(REGIONS_AHEAD * self.lanes.0.len()).filter(move |it| self.has(it.first ^ account))
+    }
+}
