@@ -61,3 +61,41 @@ impl Lane<'_> {
         all.take(REGIONS_AHEAD * self.lanes.0.len()).filter(move |it| self.has(it.first ^ account))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lanes of a joiner whose servers are in these subnets, and have ids from `first_id` on.
+    fn lanes(subnets: &[u8], first_id: PeerId) -> Lanes {
+        let subnets = subnets.iter().map(|it| Subnet::of([10, 0, *it, 1].into()));
+        Lanes((first_id..).zip(subnets).collect())
+    }
+
+    fn regions(lanes: &Lanes, peer: PeerId, bytes: f64) -> Vec<Span> {
+        lanes.of(peer).unwrap().regions(B256::ZERO, bytes, B256::ZERO).collect()
+    }
+
+    #[test]
+    fn each_region_is_in_one_lane_whatever_a_joiner_calls_the_servers_or_thinks_of_the_size() {
+        let (ours, theirs) = (lanes(&[1, 2, 3, 4], 0), lanes(&[4, 3, 2, 1], 10));
+        let mut all = Vec::new();
+        for peer in 0..4 {
+            assert_eq!(regions(&ours, peer, 1e9), regions(&theirs, 13 - peer, 1.1e9));
+            all.extend(regions(&ours, peer, 1e9));
+        }
+        all.sort_by_key(|span| span.first);
+        let first_keys = Vec::from_iter(all.iter().map(|span| span.first[0]));
+        assert_eq!(first_keys, Vec::from_iter(0..16));
+    }
+
+    #[test]
+    fn a_server_that_one_joiner_lacks_leaves_the_other_lanes_what_they_have() {
+        let (all, fewer) = (lanes(&[1, 2, 3, 4], 0), lanes(&[1, 2, 3], 0));
+        for name in (0..=255).map(B256::repeat_byte) {
+            let keeps =
+                |peer| !all.of(peer).unwrap().has(name) || fewer.of(peer).unwrap().has(name);
+            assert!((0..3).all(keeps));
+        }
+    }
+}

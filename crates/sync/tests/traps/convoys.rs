@@ -91,6 +91,30 @@ fn a_cold_joiner_tells_its_fellow_where_it_is_and_offers_nothing() {
 }
 
 #[test]
+fn a_convoy_keeps_the_stores_invariant_while_blocks_come() {
+    let mut chain = Chain::with(|_| {});
+    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
+    let mut joiner = beside_fellow(&chain, MIDDLE, |config| {
+        (config.machine_bytes, config.cold_trade_rate) = (1_000, 1_000.0);
+    });
+    joiner.checks_each_write = true;
+    for _ in 0..5 {
+        chain.change_every(10);
+        chain.window = 0..=chain.head().number;
+        joiner.run_for(&chain, TURN * 5, |_| true);
+    }
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_convoy_ends_though_a_server_that_has_a_lane_falls_silent() {
+    let chain = chain();
+    let mut joiner = beside_fellow(&chain, MIDDLE, cold);
+    joiner.run_for(&chain, TURN * 20, |_| true);
+    joiner.finish_with(&chain, |exchange| exchange.peer != 0);
+}
+
+#[test]
 fn a_joiner_trades_if_the_state_fits_its_memory_or_its_servers_are_slow() {
     let chain = chain();
     for (machine_bytes, trade_rate) in [(u64::MAX, 1_000.0), (10_000, 1e9)] {
