@@ -46,6 +46,11 @@ const MERGED_DIVISOR: usize = 20;
 const DEBTS_PER_SKETCH: usize = 5;
 const MIN_SKETCHED_NODES: usize = 2048;
 
+/// The pages that a heal works on take about a sixth of the machine's memory, at 27 KB each. The page cache of a small
+/// machine has under half of that memory, and also keeps the gaps between those pages.
+const MACHINE_BYTES_PER_PAGE: u64 = 160 << 10;
+const MIN_HEAL_WINDOW: u64 = 800;
+
 /// How an engine behaves.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -146,10 +151,10 @@ impl Config {
         (self.max_debts / DEBTS_PER_SKETCH).max(MIN_SKETCHED_NODES)
     }
 
-    /// The most nodes and unwritten leaves that a heal has in pages which it has had the disk read. Those pages have about
-    /// 27 KB each, so they take a quarter of the node's memory, and the page cache is taken to have that much.
+    /// The most nodes and unwritten leaves that a heal has in pages which it has had the disk read.
     pub(crate) fn heal_window(&self) -> usize {
-        self.max_sketched_nodes() * 2 / 5
+        let cached = (self.machine_bytes / MACHINE_BYTES_PER_PAGE).max(MIN_HEAL_WINDOW);
+        cached.min(self.max_sketched_nodes() as u64) as usize
     }
 
     /// The cap that these settings put on every request.

@@ -42,6 +42,7 @@ fn behind(encoding: Encoding) -> (Chain, Joiner) {
         config.packed = encoding == Encoding::Packed;
         config.max_request_bytes = 100_000;
         config.max_debts = 10_000;
+        config.machine_bytes = 100 << 20;
     });
     joiner.checks_each_write = false;
     finish(&mut joiner, &chain, |_| true);

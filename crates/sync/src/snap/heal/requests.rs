@@ -19,9 +19,9 @@ const NODE_BYTES: f64 = 500.0;
 /// Servers look up no more paths than this for one request. An answer that ends far short is a failure.
 const MAX_HURRIED_PATHS: usize = 1024;
 
-/// A request has at most one part in this many of the window in pages that its peer has not read for us yet. The pages of
-/// one read of our disk are then spread over several peers' disks.
-const REQUESTS_IN_WINDOW: usize = 12;
+/// The most nodes of a request whose pages its peer may have to read. The pages of one read of our disk are then spread
+/// over several peers' disks, and a cloud volume that also follows the chain reads its share in time.
+const MAX_COLD_NODES: usize = 200;
 
 impl Heal {
     /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
@@ -45,7 +45,7 @@ impl Heal {
         let is_unasked = |place: &Place| !self.prefetcher.asked().contains(place);
         let mut room = count - nodes.len();
         if pass.pages.is_cold {
-            room = room.min(self.window / REQUESTS_IN_WINDOW);
+            room = room.min(MAX_COLD_NODES);
         }
         let mut more = pass.take_new_to_fellows(room, among, debts);
         if more.is_empty() && nodes.is_empty() {
