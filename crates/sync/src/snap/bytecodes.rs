@@ -19,6 +19,7 @@ use larkspur_trie::Span;
 use larkspur_wire::{Cells, LARGE_ITEM_BYTES};
 use rand::Rng;
 
+use super::lanes::Lane;
 use super::picker::{Need, Picker, sample_from};
 use crate::crowd::Item;
 use crate::ewma::Ewma;
@@ -150,11 +151,14 @@ impl ByteCodes {
         std::iter::successors(after(None), move |pivot| after(Some(*pivot)))
     }
 
-    /// Code for `peer` to send.
-    pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+    /// Code for `peer` to send, from a `lane` if one is given.
+    pub(super) fn take(&mut self, lane: Option<Lane<'_>>, peer: &Capacity) -> Option<Assignment> {
         let (pivot, hashes) = super::tasks::first_held(&self.free.requestable, peer)?;
-        let hashes = hashes.take(self.fit(peer).0).collect();
-        Some(self.assign(hashes, pivot, peer))
+        let count = self.fit(peer).0;
+        let near = hashes.take(lane.map_or(count, |lane| lane.reach(count)));
+        let own = near.filter(|hash| lane.is_none_or(|lane| lane.has(*hash)));
+        let hashes = Vec::from_iter(own.take(count));
+        (!hashes.is_empty()).then(|| self.assign(hashes, pivot, peer))
     }
 
     /// The same for code that is confirmed at `pivot`, as `picker` chooses.

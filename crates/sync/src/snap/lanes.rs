@@ -37,10 +37,15 @@ pub(crate) struct Lane<'a> {
 }
 
 impl Lane<'_> {
-    /// Whether it has the region or small tree with this `name`.
+    /// Whether it has the region, small tree or code with this `name`.
     pub(super) fn has(&self, name: B256) -> bool {
         let lot = |it: &&Subnet| BuildHasherDefault::<DefaultHasher>::new().hash_one((it, name));
         self.lanes.0.values().max_by_key(lot) == Some(&self.own)
+    }
+
+    /// Among how many items of all lanes it looks for `count` of its own.
+    pub(super) fn reach(&self, count: usize) -> usize {
+        count * self.lanes.0.len()
     }
 
     /// Its regions from the one with key `first` on, as far as it may run ahead. They are of the tree of `account`,
@@ -58,7 +63,7 @@ impl Lane<'_> {
         };
         let next = move |span: &Span| Some(region(Span::ALL.after(&span.last)?.first));
         let all = std::iter::successors(Some(region(first)), next);
-        all.take(REGIONS_AHEAD * self.lanes.0.len()).filter(move |it| self.has(it.first ^ account))
+        all.take(self.reach(REGIONS_AHEAD)).filter(move |it| self.has(it.first ^ account))
     }
 }
 

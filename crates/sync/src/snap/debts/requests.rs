@@ -21,13 +21,13 @@ impl DebtQueue {
         self.take_in(None, peer)
     }
 
-    /// The same with storage only from a `lane`, if one is given.
+    /// The same from a `lane`, if one is given.
     pub(crate) fn take_in(
         &mut self,
         lane: Option<Lane<'_>>,
         peer: &Capacity,
     ) -> Option<Assignment> {
-        self.codes.take(peer).or_else(|| self.take_storage(lane, peer))
+        self.codes.take(lane, peer).or_else(|| self.take_storage(lane, peer))
     }
 
     /// A batch of trees that nothing has been asked of, or else the next span of one tree.
