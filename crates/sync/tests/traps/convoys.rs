@@ -18,7 +18,7 @@ fn chain() -> Chain {
 
 /// The settings of a joiner whose memory is smaller than that chain's state, and whose servers count as fast.
 fn cold(config: &mut Config) {
-    (config.machine_bytes, config.cold_trade_rate) = (10_000, 1_000.0);
+    (config.machine_bytes, config.cold_trade_rate) = (300_000, 1_000.0);
 }
 
 fn place(cell: u16) -> Gossip {

@@ -18,8 +18,9 @@ use crate::snap::Lanes;
 /// when they send code, and each return to trading costs a heal pass.
 const LEAVING_SHARE: f64 = 0.25;
 
-/// A fellow that is less than this far ahead is left there, since a server's cache lasts about as long.
-const SLACK_SECONDS: f64 = 1.0;
+/// A fellow is followed once it is ahead by a quarter of the machine's memory in accounts. A server on such a machine has
+/// about that much cached, and what is skipped has to be fetched later without the convoy.
+const SLACK_DIVISOR: u64 = 4;
 
 /// A server has a lane if it has this share of the best rate. Joiners measure rates differently, and should agree on lanes.
 const LANE_RATE_SHARE: f64 = 1.0 / 16.0;
@@ -54,7 +55,7 @@ impl Syncer {
             return None;
         }
         let keys = places(peers).map(|cell| Cells::span(cell..cell + 1).first);
-        self.snap.skip_accounts_to(keys, peers.total_rate() * SLACK_SECONDS);
+        self.snap.skip_accounts_to(keys, (self.convoy.machine_bytes / SLACK_DIVISOR) as f64);
         if places(peers).next().is_some() {
             self.snap.lanes = Some(lanes(peers, now));
         }
