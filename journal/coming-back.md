@@ -1,7 +1,7 @@
 # Coming back: missed blocks in one pass, and not a heal
 
 **Status: stands, but a replay no longer compares its root with no way back: see [A replay writes on trial](a-replay-on-trial.md). [Staying back](staying-back.md) has the full size, and what follows a replay.** The aim was the lesser of 1.25 times a new join and 1.5 times the reads for what was missed. **A long absence takes 1.15 to 1.35 times a join, so it met that in one run of three.**
-An absence for which no peer has the blocks still misses it by far.
+An absence for which no peer has the blocks [still misses it](healing-a-cold-store.md).
 
 ## The problem
 
