@@ -96,6 +96,8 @@ Other heals:
 | `cloud-heal.toml` with `--plain-snap` | over 200 | 92, of which 10 are healing after the download and 10 the last blocks |
 | the return on a disk of 100,000 I/Os and 2 GB a second, with peers 100 ms away | 41 | 29 |
 | `crowd-heals.toml`, the median, on eight overloaded cores | 64 | 60 |
+| `returning.toml` at a quarter of its size and 45 s away, with the state in memory, side by side | 6.5, 6.9, 7.3 | 6.7, 6.5, 7.3 |
+| the same 120 s away, at a load of 200, when both lost a pivot | 56, of which 53 healing | 64, of which 40 healing |
 
 ## Wrong guesses, and what was not built
 
