@@ -136,6 +136,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Work that is in the history, and not in the product](work-outside-the-product.md)
 - [One read for a cold change](one-read-for-a-cold-change.md)
 - [A join on cloud volumes](a-join-on-cloud-volumes.md)
+- [Cold joiners go in a convoy](cold-joiners-in-a-convoy.md)
+- [A cold fleet on many machines](a-cold-fleet-on-many-machines.md)
 - [Healing a cold store](healing-a-cold-store.md)
 - [A join at the largest size](a-join-at-the-largest-size.md)
 - [A slow volume, shared among blocks, answers and compaction](a-slow-volume-shared-with-answers.md)
@@ -275,6 +277,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The tests and the records of 0.4.0: eased tests, and a test for each open bug](tests-and-records-of-0.4.0.md)
 - [A review of the last changes of 0.4.0](review-of-the-last-changes-of-0.4.0.md)
 - [A review of the tests that changed for 0.5.0](review-of-the-tests-of-0.5.0.md)
+- [A second review of the tests that changed for 0.5.0](second-review-of-the-tests-of-0.5.0.md)
 - [The reproducers after the first fixes of 0.5.0](reproducers-after-the-first-fixes-of-0.5.0.md)
 - [Tests that only compute run side by side](tests-side-by-side.md)
 

@@ -229,6 +229,7 @@ Downloading and healing: pivots, debts, and who is blamed.
 - [After a crash, a peer that was behind had applied blocks fetched again](sync/applied-blocks-fetched-again.md)
 - [The first two peers that contradicted a node's own mistake stayed blamed](sync/blamed-before-the-doubt.md)
 - [A peer that was blamed for a flipped bit of ours stayed blamed if the pivot moved first](sync/blamed-without-a-proof.md)
+- [Two cold joiners took over five times as long as one](sync/cold-joiners-slow-each-other.md)
 - [A code that is larger than `--checkpoint-bytes` passes that limit](sync/code-passes-the-checkpoint-limit.md)
 - [A peer that sent false storage and hung up was no liar](sync/liar-excused-by-hanging-up.md)
 - [An empty block was fetched again after a repair and a power cut](sync/block-fetched-again-after-a-repair.md)
