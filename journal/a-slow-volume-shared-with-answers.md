@@ -1,6 +1,6 @@
 # A slow volume, shared among blocks, answers and compaction
 
-**Status: overturned in one part. Compaction no longer waits for answers, since the servers' lag got worse with it. The rest stands.**
+**Status: overturned in one part. Compaction no longer waits for answers, since the servers' lag got worse with it. The rest stands.** [Staying back](staying-back.md) has since removed the cause of that lag.
 
 ## Without the waiting of compaction
 

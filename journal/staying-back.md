@@ -51,6 +51,26 @@ The last two rows also read over gaps of up to 128 KiB. That saved 0.5 s in the 
 - **Reading as a replay does** took that compaction from 5,300 reads and 2.5 s to 2,900 and 1.7 s.
 - **A third replay,** of five busy blocks, took 1.3 reads for a change. The same blocks took 1.9 one by one, since few deltas are in memory just after a replay.
 
+## The other runs
+
+All are at full size, on six cores that the machine's other work also used. Each kept every promise, and no node passed its memory.
+
+| | before | after |
+|---|---|---|
+| `cloud-absence.toml`: synced after, s | 139.4 | 55.4, 57.4 |
+| its greatest lag from then on, roots | 8 | 2, 2 |
+| the same with a kill at 15 s: s, and lag | | 59.4, and 2 |
+| `cloud-return.toml`: synced after, s | 32.1 | 49.5, 52.4, **83.8**, 50.4, 50.0 |
+| its greatest lag | 10 | 2 in all five |
+| its peers' greatest lag | 8 | 1, 2, 2, 1, 1 |
+| the same with 384 MiB and spells of twice the changes: s, and lag | | 54.0 and 48.8; 2 in both |
+| `cloud.toml`, with seed 76: the join, s | 39.2, **143.6**, 39.3 | 38.2, 38.9, 38.3, 47.9 |
+| its servers' greatest lag | 2, **8**, 2 | 1, **4**, 1, 1 |
+| their slowest 1% of roots, s | 2.7, **14.8**, 2.5 | 2.1, **6.1**, 1.8, 1.9 |
+
+The figures in bold, and the one run of `cloud-return.toml` before, are from runs in which compilers took most of those cores. The lab's volumes then ended thousands of I/Os late.
+In the run of 83.8 s, the first replay made the same reads as in the others and took twice as long. The last two runs of `cloud.toml` also have compaction wait for answers.
+
 ## The trade-off: `synced` comes later
 
 The node has a fresh root 15 to 20 s before it has caught up. It could answer from then on, but at first with roots that are 10 s old or more, and one slow block would take it back to `syncing`.
@@ -67,6 +87,6 @@ A node that was ready when it fell behind, as after a pause, still answers at an
 ## What is left
 
 - A cold store no longer keeps what compaction moves in files of its own. That saved [a sixth of the writes](joining-a-heavy-chain.md) of a heavy chain. What it costs a cold store in the long run was not measured.
-- A cold store that never has time between blocks folds no deltas until it is near its size limit. If even a step after each block is too little there, blocks wait for compaction as before.
+- A cold store that never has time between blocks does a step after each, once it is near its size limit or its deltas have grown by a sixteenth. If that is too little, blocks wait for compaction as before.
 - Blocks that arrive during a replay wait for the next one. To merge them into the keys that the pass has yet to reach would halve the second replay. It was not built, since a trial could then be resumed only with a record of which blocks each range of keys has.
 - A replay makes its room by giving up the store's old blocks first.

@@ -4,7 +4,7 @@ Fixed. Release 0.4.0 has this bug. Runs of `cloud-return.toml` showed it.
 
 ## How it showed
 
-A cloud machine replayed 120,000 missed changes, said `synced` after 32 s, and then fell ten roots behind. Its peers, which were cloud machines too and had missed nothing, fell eight roots behind.
+A cloud machine replayed 120,000 missed changes, said `synced` after 32 s, and then fell ten roots behind. The machine was busy in that run. In a quieter one of `cloud-absence.toml` the node fell nine roots behind, and refused reads four times.
 
 ## Cause
 

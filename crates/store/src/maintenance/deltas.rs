@@ -141,10 +141,18 @@ impl Folding {
 
     /// Whether deltas have outgrown their room, and it has credit.
     pub(super) fn is_due(&self, writer: &Writer) -> bool {
+        self.credit_bytes > 0 && Self::is_needed(writer)
+    }
+
+    /// Whether it has waited for so long that it goes before the next block.
+    pub(super) fn is_overdue(&self, writer: &Writer) -> bool {
+        Self::is_needed(writer) && !self.can_wait(writer)
+    }
+
+    fn is_needed(writer: &Writer) -> bool {
         let space = writer.space();
         let room_bytes = writer.shared().log.deltas().room_bytes() as u64;
-        self.credit_bytes > 0
-            && writer.meta().position.head().is_some()
+        writer.meta().position.head().is_some()
             && HeldDeltas::memory_for(space.delta_bytes()) > room_bytes
             && room_bytes >= space.live_bytes() / LEAST_ROOM_DIVISOR
     }

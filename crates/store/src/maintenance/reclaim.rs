@@ -52,6 +52,8 @@ impl Maintenance {
             (!this.can_wait_for(writer, bytes) && go_on()).then(|| this.urgent_mode(writer))
         })?;
         self.skip_step(writer);
+        // Folding the replay's deltas must not hold those blocks up either.
+        self.folding.on_caught_up();
         Ok(())
     }
 

@@ -43,6 +43,19 @@ fn age(store: &mut Store, slots: u64) {
     while store.maintain().unwrap() {}
 }
 
+#[test]
+fn a_cold_store_folds_its_deltas_though_it_has_no_time_between_blocks() {
+    let deltas = |delta_bytes| {
+        let mut store = young(&SimFs::cold(), options(delta_bytes));
+        for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
+            commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        }
+        store.reader().sizes().unwrap().deltas
+    };
+    let (usual_bytes, folded_bytes) = (deltas(0), deltas(OTHER_BYTES + 120_000));
+    assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
+}
+
 /// The reads of files that it takes to read each of the first 200 slots, which must have been changed.
 fn reads_for_200(disk: &SimFs, store: &Store) -> u64 {
     let (_, view) = store.reader().latest().unwrap();
@@ -102,26 +115,34 @@ fn deltas_are_folded_only_in_a_cold_store_that_can_then_hold_most_of_them() {
     }
 }
 
-/// Ages a cold store, with an answer before each block, and another before the one step of maintenance after it.
-/// It must keep its size limit throughout.
-fn aged_beside_answers(options: Options) -> Sizes {
+/// Ages a cold store, with an answer before each block. If it `has_gaps`, another answer and one step of maintenance
+/// follow each block. It must keep its size limit throughout.
+fn aged_beside_answers(options: Options, has_gaps: bool) -> Sizes {
     let mut store = young(&SimFs::cold(), options);
-    for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
-        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
-        commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
-        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
-        store.maintain().unwrap();
+    let check_and_answer = |store: &Store| {
         let used = store.reader().disk_use().unwrap();
         assert!(used.bytes <= used.limit_bytes, "{used:?}");
+        store.reader().read_scans_ahead(Scans::Storage(&[ACCOUNT], Span::ALL), 1, || true);
+    };
+    check_and_answer(&store);
+    for first in (0..2_400).step_by(BLOCK_SLOTS as usize) {
+        commit(&mut store, [change(ACCOUNT, (first..first + BLOCK_SLOTS).map(key), &[1; 32])]);
+        check_and_answer(&store);
+        if has_gaps {
+            store.maintain().unwrap();
+            check_and_answer(&store);
+        }
     }
     store.reader().sizes().unwrap()
 }
 
 #[test]
 fn answers_that_never_end_do_not_keep_deltas_from_being_folded() {
-    let usual_bytes = aged_beside_answers(options(0)).deltas;
-    let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000)).deltas;
-    assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
+    for has_gaps in [false, true] {
+        let usual_bytes = aged_beside_answers(options(0), has_gaps).deltas;
+        let folded_bytes = aged_beside_answers(options(OTHER_BYTES + 120_000), has_gaps).deltas;
+        assert!(folded_bytes < usual_bytes * 2 / 3, "{folded_bytes} of {usual_bytes}");
+    }
 }
 
 #[test]
