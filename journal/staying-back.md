@@ -89,4 +89,6 @@ A node that was ready when it fell behind, as after a pause, still answers at an
 - A cold store no longer keeps what compaction moves in files of its own. That saved [a sixth of the writes](joining-a-heavy-chain.md) of a heavy chain. What it costs a cold store in the long run was not measured.
 - A cold store that never has time between blocks does a step after each, once it is near its size limit or its deltas have grown by a sixteenth. If that is too little, blocks wait for compaction as before.
 - Blocks that arrive during a replay wait for the next one. To merge them into the keys that the pass has yet to reach would halve the second replay. It was not built, since a trial could then be resumed only with a record of which blocks each range of keys has.
+- Short replays need not gain on the chain if each has to work out its root first. A tester saw that once in three tries, on a busy machine: a store near its size limit, with 5,000 changes a second, replayed about 13 blocks every 6 s for 50 s.
+  The undo log had no room for a trial. The likely fix is to apply blocks as usual in that case, if one write can hold them. It has no test yet.
 - A replay makes its room by giving up the store's old blocks first.
