@@ -13,6 +13,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
+| [No call runs if the source takes no block hash in a call](ethereum/sources-that-limit-calls.md) | `known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [A pruned backend of another chain with the same id can give the head](../linking-every-head.md#what-is-left) | `known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head` |
@@ -553,6 +554,8 @@ Root sources, other clients, and forks of a pinned state.
 - [A pinned backup ran calls under another fork than its node's `--evm-fork`](ethereum/pin-forgets-the-chosen-fork.md)
 - [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
 - [The comparison with the source's EVM could be skipped, or could wait behind a client's requests](ethereum/probe-is-skipped.md)
+- [The node did not record which blocks' EVM had agreed](ethereum/compared-blocks-are-forgotten.md)
+- [A source that limits or fails only `eth_call` stopped reads, calls or a return](ethereum/sources-that-limit-calls.md)
 - [A node that came back fetched every missed header](ethereum/return-fetches-every-header.md)
 - [Reads went on at an abandoned branch beside a standby that lagged](ethereum/reorg-beside-a-lagging-standby.md)
 - [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)

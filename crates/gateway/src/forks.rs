@@ -47,6 +47,15 @@ pub enum NoRules {
     TimeInOtherFork,
 }
 
+/// The first and the last block at which a source's EVM has agreed with this node's under one fork, each as its time and
+/// number. A fork is not undone, so the blocks between them agree too.
+#[derive(Clone, Serialize, Deserialize)]
+struct Agreement {
+    fork: Fork,
+    first: (u64, u64),
+    last: (u64, u64),
+}
+
 /// The forks of a chain.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ForkList {
@@ -62,6 +71,9 @@ pub struct ForkList {
     /// The time of the earliest block at which a source has run the [probe](larkspur_evm::probe) with another result.
     #[serde(default)]
     other_evm_from: Option<u64>,
+    /// At most one for each fork.
+    #[serde(default)]
+    agreements: Vec<Agreement>,
     /// Whether a source has answered, if only to say that it lacks the method.
     #[serde(skip)]
     has_answer: bool,
@@ -101,7 +113,8 @@ impl ForkList {
     /// What to keep on the disk for a chain with this id. A pinned backup has no network file, so the listed forks count too.
     pub fn to_record(&self, chain_id: u64) -> Option<Vec<u8>> {
         let record = serde_json::to_vec(&(chain_id, self)).expect("every field has a JSON form");
-        let is_empty = self.listed.is_empty() && self.described.is_empty();
+        let is_empty =
+            self.listed.is_empty() && self.described.is_empty() && self.agreements.is_empty();
         if is_empty && self.other_evm_from.is_none() && self.chosen.is_none() {
             None
         } else {
@@ -133,8 +146,37 @@ impl ForkList {
     /// Notes whether a source's result of the probe `agrees` with this node's at a block of this `time`.
     pub fn note_comparison(&mut self, time: u64, agrees: bool) {
         if self.has_other_evm_at(time) == agrees {
+            // No agreement may grow across a block that has differed.
+            if let Some(from) = self.other_evm_from.filter(|_| agrees) {
+                self.agreements.retain(|it| it.first.0 > from);
+            }
             self.other_evm_from = (!agrees).then_some(time);
         }
+    }
+
+    /// Notes that the results have agreed at `header` under this `fork`. It follows [`Self::note_comparison`].
+    pub fn note_agreement(&mut self, header: &Header, fork: Fork) {
+        let block = (header.timestamp, header.number);
+        match self.agreements.iter_mut().find(|it| it.fork == fork) {
+            Some(it) => {
+                it.first = it.first.min(block);
+                it.last = it.last.max(block);
+            }
+            None => self.agreements.push(Agreement { fork, first: block, last: block }),
+        }
+    }
+
+    /// Whether the chain's EVM is known to be this node's under `fork` at `header`.
+    pub fn agrees_at(&self, header: &Header, fork: Fork) -> bool {
+        let block = (header.timestamp, header.number);
+        self.agreements.iter().any(|it| it.fork == fork && (it.first..=it.last).contains(&block))
+    }
+
+    /// Whether a difference that was seen may hold at this `time`. It may have begun at any time after the last agreement.
+    pub fn may_have_other_evm_at(&self, time: u64) -> bool {
+        let agrees_before =
+            |from| self.agreements.iter().any(|it| (time..from).contains(&it.last.0));
+        self.other_evm_from.is_some_and(|from| !agrees_before(from))
     }
 
     /// Whether the chain's EVM was seen to differ at this `time` or earlier, and has not been seen to agree since.

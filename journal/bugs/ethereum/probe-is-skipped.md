@@ -13,6 +13,6 @@ Fixed. A tester of root sources found all three cases, with real go-ethereum.
 **Fix.** Each comparison has a thread of its own, and the node begins one at each new block. If a comparison fails, the calls that wait for it fail and say why. [The decision](../../probing-the-evm.md#a-comparison-that-fails) says how the node tells a failure from a source that runs no calls.
 The same mistake was in a node whose source is another node: it took that node's refusal, after a failed comparison, for a missing method.
 
-**Cost.** One `eth_call` at the source and one run of the probe for each block, even without clients. While the source is down, calls fail at a block that has not been compared, such as one from before a restart.
+**Cost.** One `eth_call` at the source and one run of the probe for each block, even without clients. While the source is down, calls fail at a block that [has not been compared](compared-blocks-are-forgotten.md).
 
 **Test.** Those of `node/tests/cli/source_faults/comparison.rs`, and `TestCallsAtTheLatestBlockGoOnWhileTheSourceIsDown` against go-ethereum. None of the tester's three scripts shows the bug any more.

@@ -350,8 +350,8 @@ impl Walk {
                 self.origin = Origin::Chain(id);
             }
             Ok(None) => self.head_call = HeadCall::NotOffered,
-            // An older block may still show the chain.
-            Err(SourceError::Refused(..)) if self.lowest.number > 0 => {}
+            // An older block may still show the chain, and a source whose calls hang may still give blocks.
+            Err(SourceError::Refused(..) | SourceError::TimedOut(_)) if self.lowest.number > 0 => {}
             Err(SourceError::Refused(..)) => {
                 return Err(SourceError::NoCallAtHead);
             }

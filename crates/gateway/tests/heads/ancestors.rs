@@ -37,6 +37,17 @@ fn a_call_for_an_ancestor_that_has_failed_is_made_again_during_the_walk() {
 }
 
 #[test]
+fn a_node_comes_back_through_a_source_whose_calls_hang() {
+    let mut chain = chain(1, 1_000_000, Calls::Hanging);
+    let mut node = Node::at(chain.grow(5, 1), 2, None, FollowerNotes::default());
+    for block in &mut chain.grow(1_200, 2).blocks {
+        block["transactions"] = serde_json::json!([]);
+    }
+    node.run(300, &chain, &[]);
+    assert!(node.reads_at(&chain));
+}
+
+#[test]
 fn a_node_that_has_come_back_by_a_call_takes_no_head_of_another_chain_with_its_id() {
     for calls in BOTH_WAYS {
         let (mut ours, mut other) = (chain(1, 1_000_000, calls), chain(2, 1_000_000, calls));

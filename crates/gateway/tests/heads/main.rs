@@ -87,11 +87,12 @@ struct Run {
 }
 
 impl Run {
-    fn play(seed: u64, has_tags: bool) -> Record {
+    fn play(seed: u64, has_tags: bool, names_ancestors: bool) -> Record {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let source = |_| Source { backends: vec![Backend::Good], round: None, good_since: Some(0) };
         let sources: Vec<_> = (0..rng.random_range(1..=3)).map(source).collect();
-        let world = World::new();
+        let mut world = World::new();
+        world.names_ancestors = names_ancestors;
         // A floor shows another chain's head without it.
         let genesis = (!has_tags).then(|| world.history[0].head.hash);
         let mut run = Self {
@@ -312,11 +313,11 @@ fn balancer<'a>(
 }
 
 /// Plays each seed, and returns the sum of this `count`.
-fn play_all(has_tags: bool, count: fn(&Record) -> u32) -> u32 {
+fn play_all(has_tags: bool, names_ancestors: bool, count: fn(&Record) -> u32) -> u32 {
     let seeds = std::env::var("HEADS_SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
     let play = |seed| {
-        std::panic::catch_unwind(|| Run::play(seed, has_tags))
+        std::panic::catch_unwind(|| Run::play(seed, has_tags, names_ancestors))
             .unwrap_or_else(|_| panic!("seed {seed} fails"))
     };
     let records: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).map(play).collect();
@@ -332,17 +333,24 @@ fn play_all(has_tags: bool, count: fn(&Record) -> u32) -> u32 {
 
 #[test]
 fn finalized_never_goes_back_no_late_head_returns_and_one_good_source_is_enough() {
-    assert!(play_all(true, |it| it.refused_heads) > 0, "no run met the floor");
+    // Above a floor no call for an ancestor is made, but a run has no floor at first.
+    for names_ancestors in [false, true] {
+        let refused = play_all(true, names_ancestors, |it| it.refused_heads);
+        assert!(refused > 0, "no run met the floor");
+    }
 }
 
 #[test]
 fn without_a_floor_no_head_of_another_chain_is_followed_and_one_good_source_is_enough() {
-    assert!(play_all(false, |it| it.foreign_heads) > 0, "no walk reached another block 0");
+    for names_ancestors in [false, true] {
+        let foreign = play_all(false, names_ancestors, |it| it.foreign_heads);
+        assert!(foreign > 0, "no walk reached another block 0");
+    }
 }
 
 #[test]
 fn a_seed_gives_the_same_run_twice() {
-    assert_eq!(Run::play(1, true), Run::play(1, true));
+    assert_eq!(Run::play(1, true, true), Run::play(1, true, true));
 }
 
 #[test]

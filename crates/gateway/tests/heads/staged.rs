@@ -28,6 +28,8 @@ pub(crate) struct Chain {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Calls {
     NotOffered,
+    /// Each call times out.
+    Hanging,
     /// In the state's record of 8,191 hashes. It refuses a block override.
     ByRecord,
     /// By `BLOCKHASH`, under a block override.
@@ -71,6 +73,7 @@ impl Chain {
         let refusal = SourceError::Refused("eth_call", Some(-32000));
         let head = match self.calls {
             Calls::NotOffered => return Err(SourceError::NoMethod("eth_call", None)),
+            Calls::Hanging => return Err(SourceError::TimedOut("timeout".into())),
             Calls::ByRecord if !params[3].is_null() => return Err(refusal),
             _ => self.block(&params[1]["blockHash"]).ok_or(refusal)?,
         };
@@ -158,7 +161,10 @@ impl Node {
             "eth_call" => first.call(&params),
             _ => Ok(json!([first].iter().chain(others).find_map(|it| it.block(&params[0])))),
         };
-        let answers = calls.into_iter().map(answer).collect();
+        let answers: Vec<_> = calls.into_iter().map(answer).collect();
+        if answers.iter().any(|it| matches!(it, Err(SourceError::TimedOut(_)))) {
+            self.now += 5 * SECOND;
+        }
         if let Some(branch) = self.follower.on_answers(place, answers, Duration::ZERO, self.now) {
             self.head = branch.last().map(TrustedHeader::hash);
         }

@@ -41,6 +41,8 @@ pub(crate) struct World {
     pub rebel: Option<View>,
     foreign: View,
     is_finalizing: bool,
+    /// Whether a call for an ancestor may give a hash. If not, each far head needs a walk.
+    pub names_ancestors: bool,
 }
 
 impl World {
@@ -53,6 +55,7 @@ impl World {
             rebel: None,
             foreign: none,
             is_finalizing: true,
+            names_ancestors: false,
         };
         let [ours, foreign] = [(); 2].map(|()| world.add(0, B256::ZERO));
         world.history.push(View { head: ours, finalized: ours });
@@ -128,7 +131,7 @@ pub(crate) enum Backend {
     Late(usize),
     Rebel,
     Foreign,
-    /// It alters the root of each block but its head, and calls a block of another chain finalized.
+    /// It alters the root of each block but its head, and calls a block of another chain finalized, or an ancestor.
     Lying,
     Limited,
     Down,
@@ -168,8 +171,12 @@ impl Upstream for Balancer<'_> {
             }
             let Some(number) = ancestor_in(&params) else { return Ok(json!(word(chain_id.to()))) };
             // Only half of the calls get a hash, so that there are long walks too.
-            let is_known = self.rng.borrow_mut().random_ratio(1, 2);
-            let hash = if is_known { world.ancestor(block, number).hash } else { B256::ZERO };
+            let is_known = world.names_ancestors && self.rng.borrow_mut().random_ratio(1, 2);
+            let hash = match backend {
+                _ if !is_known => B256::ZERO,
+                Backend::Lying => world.ancestor(world.foreign.head, number).hash,
+                _ => world.ancestor(block, number).hash,
+            };
             return Ok(json!(Bytes::from([word(chain_id.to()), hash, B256::ZERO].concat())));
         }
         let block = match params[0].as_str().unwrap() {

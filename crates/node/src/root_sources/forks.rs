@@ -1,7 +1,7 @@
 //! The chain's forks, as a node's threads share them, and the file that keeps them for restarts and backups.
 //!
-//! While a node knows more than that file has, it holds a lock on an empty file, and no backup is made. The system ends
-//! such a lock when its process closes the file anywhere, so a node opens that only once.
+//! While a node knows of a fork that the file lacks, or cannot write the file, it holds a lock on an empty file, and no
+//! backup is made. The system ends such a lock when its process closes the file anywhere, so a node opens that only once.
 
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
@@ -10,8 +10,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use larkspur_chain::Network;
-use larkspur_evm::{BlobParams, Header};
+use larkspur_chain::{Network, TrustedHeader};
+use larkspur_evm::{BlobParams, Fork, Header};
 use larkspur_gateway::{Description, ForkList};
 use larkspur_store::OsFileSystem;
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ pub struct Forks {
     pub(crate) was_asked: Arc<AtomicBool>,
     /// What the node tells its Ethereum peers, and the nodes whose source it is.
     pub(crate) description: Arc<Mutex<Option<Description>>>,
+    /// The newest head that the node follows, whose state it may still lack. Its rules are the next to be compared.
+    pub(crate) head: Arc<Mutex<Option<TrustedHeader>>>,
     /// Only a running node has one. It is held while the file is written.
     file: Arc<Mutex<Option<File>>>,
 }
@@ -58,7 +60,6 @@ impl File {
     fn save(&mut self, list: &Mutex<ForkList>) {
         let record = list.lock().to_record(self.chain_id);
         if record != self.record {
-            self.set_unsaved(true);
             let path = self.datadir.forks();
             let written = match &record {
                 Some(record) => two_copies::write(&OsFileSystem, &path, record, SPARE_BYTES),
@@ -66,6 +67,7 @@ impl File {
                 None => Ok(()),
             };
             if let Err(error) = written {
+                self.set_unsaved(true);
                 if !std::mem::replace(&mut self.is_failing, true) {
                     warn!(
                         "cannot write {}: {error}; it will be tried again. Until then no backup can be \
@@ -146,11 +148,15 @@ impl Forks {
         self.change(|list| list.describe(config, chain_id))
     }
 
-    /// See [`ForkList::note_comparison`]. It saves what is new.
-    pub(crate) fn note_comparison(&self, time: u64, agrees: bool) {
+    /// See [`ForkList::note_comparison`]. It saves a new verdict. One more block that agrees is left to the next [`Self::save`].
+    pub(crate) fn note_comparison(&self, header: &Header, fork: Fork, agrees: bool) {
+        let time = header.timestamp;
         // Calls need not wait for the file while nothing changes.
         if self.list.lock().has_other_evm_at(time) == agrees {
             self.change(|list| list.note_comparison(time, agrees));
+        }
+        if agrees {
+            self.list.lock().note_agreement(header, fork);
         }
     }
 

@@ -96,8 +96,8 @@ impl RootSources {
         }
         source.call_for("clients", method, params).map_err(|failure| match failure {
             CallError::Unreachable(ureq::Error::StatusCode(429)) => SourceError::Paused,
-            // That is how a proxy with a list of allowed methods refuses one.
-            CallError::Unreachable(ureq::Error::StatusCode(400 | 403..=405))
+            // That is how a proxy with a list of allowed methods, or a limit on requests, refuses one.
+            CallError::Unreachable(ureq::Error::StatusCode(400 | 403..=405 | 413 | 501))
                 if method == "eth_call" =>
             {
                 SourceError::Refused(method, None)

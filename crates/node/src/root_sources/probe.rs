@@ -43,7 +43,13 @@ fn is_for_good(failure: &SourceError) -> bool {
 impl ClientCalls<'_> {
     /// The result of the probe for these `rules` at `block`, from the first source that gives one. Failing that, the source in
     /// use decides: there is no result if that source runs no probes at all, and otherwise this fails as that source did.
-    pub(crate) fn probe(&self, block: B256, rules: Rules) -> Result<Option<Bytes>, SourceError> {
+    /// If the block `is_old`, a source that refuses has dropped its state, and is not asked again.
+    pub(crate) fn probe(
+        &self,
+        block: B256,
+        rules: Rules,
+        is_old: bool,
+    ) -> Result<Option<Bytes>, SourceError> {
         let sources = &self.shared.sources;
         // A standby that hangs must not hold up each block of a node whose sources run no probes.
         let standbys = sources.standbys().filter(|place| {
@@ -56,6 +62,7 @@ impl ClientCalls<'_> {
             let is_open = |(source, outcome): &(Self, Option<Result<_, SourceError>>)| match outcome
             {
                 Some(Ok(_) | Err(SourceError::TimedOut(_) | SourceError::OverShare)) => false,
+                Some(Err(failure)) if is_old && is_refusal(failure) => false,
                 Some(Err(_)) => source.pause_left() <= LONGEST_PAUSE,
                 None => true,
             };

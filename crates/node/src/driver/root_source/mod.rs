@@ -199,6 +199,7 @@ impl Shell {
         drop(state);
         self.net.set_follows_by_healing(!head.has_access_list());
         eth_status::announce(&self.net, &branch);
+        *self.shared.forks.head.lock() = Some(head.clone());
         self.new_heads.try_send(head.timestamp_ms / 1_000).ok();
         self.shared.tell(Event::Branch(branch));
     }

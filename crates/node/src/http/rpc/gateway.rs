@@ -154,8 +154,9 @@ impl Gateway {
         block: B256,
         rules: Rules,
         client: Option<Host>,
+        is_old: bool,
     ) -> Result<Option<Bytes>, SourceError> {
-        self.calls(client, None).map_or(Ok(None), |calls| calls.probe(block, rules))
+        self.calls(client, None).map_or(Ok(None), |calls| calls.probe(block, rules, is_old))
     }
 
     fn calls(&self, client: Option<Host>, deadline: Option<Instant>) -> Option<ClientCalls<'_>> {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
 use alloy_primitives::B256;
+use larkspur_evm::{Fork, probe};
 use serde_json::{Value, json};
 
 use super::NETWORK;
@@ -97,23 +98,85 @@ fn a_call_fails_while_the_probe_does_and_the_verdict_outlasts_a_restart() {
 #[test]
 fn calls_go_on_however_a_source_says_that_it_runs_none() {
     let proved = under_wrong_rules("");
-    for reply in
-        [refusal(-32000, "not in your plan"), json!({ "status": 403 }), json!({ "result": "0x" })]
-    {
+    for reply in [
+        refusal(-32000, "not in your plan"),
+        json!({ "status": 403 }),
+        json!({ "status": 413 }),
+        json!({ "status": 501 }),
+        json!({ "result": "0x" }),
+    ] {
         serve_calls(&proved, move |_| reply.clone());
         proved.mine(&[]);
         assert_eq!(call_at(&proved, "latest")["result"], "0x");
     }
 }
 
+/// Has the source agree with the node from now on, which it does at block 3.
+fn agree_at_block_3(proved: &Proved) {
+    let result = proved.it.node.call("eth_call", json!([probe(Fork::Cancun.into()), "0x2"]));
+    serve_calls(proved, move |_| json!({ "result": result["result"] }));
+    proved.mine(&[]);
+    assert_eq!(call_at(proved, "0x3")["result"], "0x");
+    proved.chain.lock().template.timestamp += 1;
+}
+
 #[test]
-fn calls_go_on_at_an_old_block_whose_state_the_source_lacks() {
+fn calls_go_on_at_an_old_block_whose_state_the_source_lacks_if_a_later_one_has_agreed() {
+    let proved = under_wrong_rules("");
+    agree_at_block_3(&proved);
+    serve_calls(&proved, |_| other_result());
+    proved.mine(&[]);
+    assert_eq!(call_at(&proved, "0x4")["error"]["code"], -32004);
+    let probes = serve_calls(&proved, |_| refusal(-32000, "missing trie node"));
+    assert_eq!(call_at(&proved, "0x1")["result"], "0x");
+    assert_eq!(probes.load(SeqCst), 1);
+}
+
+#[test]
+fn no_call_runs_at_an_uncompared_block_between_the_last_agreement_and_a_difference() {
     let proved = under_wrong_rules("");
     serve_calls(&proved, |_| other_result());
     proved.mine(&[]);
     assert_eq!(call_at(&proved, "0x3")["error"]["code"], -32004);
     serve_calls(&proved, |_| refusal(-32000, "missing trie node"));
-    assert_eq!(call_at(&proved, "0x1")["result"], "0x");
+    assert_eq!(call_at(&proved, "0x1")["error"]["code"], -32004);
+}
+
+#[test]
+fn compared_blocks_need_no_probe_after_a_restart_or_in_a_backup() {
+    let mut proved = under_wrong_rules("");
+    agree_at_block_3(&proved);
+    proved.mine(&[]);
+    assert_eq!(call_at(&proved, "0x4")["result"], "0x");
+    proved.serve(|method, _, reply| {
+        if method == "eth_call" {
+            *reply = json!({ "status": 503 });
+        }
+    });
+    proved.it = proved.it.restart();
+    for block in ["0x3", "0x4"] {
+        assert_eq!(call_at(&proved, block)["result"], "0x");
+    }
+    assert_eq!(call_at(&proved, "0x1")["error"]["code"], -32603);
+    proved.it.place.output("backup --datadir data --to backup");
+    proved.serve(|_, _, reply| *reply = json!({ "status": 503 }));
+    let pinned = proved.pin(&format!("--root-source {}", proved.it.source.url));
+    assert_eq!(pinned.call("eth_call", json!([{ "data": "0x00" }, "latest"]))["result"], "0x");
+}
+
+#[test]
+#[should_panic = "no call runs"]
+fn known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call() {
+    let proved = under_wrong_rules("");
+    let result = proved.it.node.call("eth_call", json!([probe(Fork::Cancun.into()), "0x2"]));
+    serve_calls(&proved, move |block| match block {
+        Value::String(_) => json!({ "result": result["result"] }),
+        _ => refusal(-32602, "invalid argument 1"),
+    });
+    proved.mine(&[]);
+    let answer = call_at(&proved, "0x3");
+    assert!(answer["result"] == "0x" || answer["error"]["code"] == -32603, "{answer}");
+    assert_eq!(answer["result"], "0x", "no call runs");
 }
 
 #[test]
@@ -125,6 +188,38 @@ fn each_new_block_is_compared_once_without_any_caller() {
     proved.serve(|_, _, reply| *reply = json!({ "status": 503 }));
     assert_eq!(call_at(&proved, "latest")["error"]["code"], -32004);
     assert_eq!(probes.load(SeqCst), 1);
+}
+
+#[test]
+fn a_head_is_compared_before_the_node_has_its_state() {
+    let proved = under_wrong_rules("");
+    serve_calls(&proved, |_| other_result());
+    proved.chain.lock().template.state_root = B256::repeat_byte(1);
+    proved.chain.lock().mine(&[]);
+    let forks = proved.it.place.path("data/forks.larkspur-seen");
+    wait_until("the verdict", || {
+        let record = String::from_utf8_lossy(&std::fs::read(&forks).unwrap()).into_owned();
+        record.contains("other_evm_from\":1")
+    });
+    assert_eq!(proved.it.node.call("eth_blockNumber", json!([]))["result"], "0x2");
+}
+
+#[test]
+fn after_a_probe_has_met_a_pause_only_a_call_causes_the_next() {
+    let proved = under_wrong_rules("");
+    serve_calls(&proved, |_| json!({ "status": 429, "retry-after": 3 }));
+    proved.chain.lock().mine(&[]);
+    wait_until("a failed comparison", || {
+        call_at(&proved, "0x3").to_string().contains("could not compare its EVM")
+    });
+    let probes = serve_calls(&proved, |_| other_result());
+    for _ in 0..3 {
+        proved.mine(&[]);
+    }
+    assert_eq!(probes.load(SeqCst), 0);
+    assert_eq!(call_at(&proved, "latest")["error"]["code"], -32004);
+    proved.mine(&[]);
+    wait_until("a probe without a call", || probes.load(SeqCst) > 1);
 }
 
 #[test]

@@ -91,7 +91,7 @@ impl Proved {
         ]
     }
 
-    fn pin(&self, flags: &str) -> Running {
+    pub(super) fn pin(&self, flags: &str) -> Running {
         self.it.place.pin(&format!("pin backup --root {} --http 127.0.0.1:0 {flags}", self.it.root))
     }
 }

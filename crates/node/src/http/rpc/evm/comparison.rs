@@ -6,15 +6,15 @@
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use larkspur_evm::{Call, Request, Rules, probe};
-use larkspur_gateway::NoRules;
+use larkspur_evm::{Call, Header, Request, Rules, probe};
+use larkspur_gateway::{NoRules, SourceError};
 use larkspur_wire::Host;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
@@ -44,7 +44,7 @@ type Comparison = watch::Receiver<Option<Result<(), String>>>;
 #[derive(Clone, Copy)]
 enum Verdict {
     Agrees(bool),
-    /// The source runs no probes, or lacks the state of so old a block. So the last comparison stands.
+    /// The source runs no probes, or lacks the state of so old a block. So calls run unless a difference has been seen.
     NotOffered,
 }
 
@@ -52,10 +52,13 @@ pub(super) struct Comparisons {
     /// The verdict at each recent block, and the rules that it is about.
     verdicts: Cache<B256, (Rules, Verdict)>,
     running: Mutex<HashMap<B256, Comparison>>,
-    /// The last block whose comparison was begun while it was the latest.
+    /// The last block whose comparison was begun while it was the head, or the latest.
     last_head: Mutex<B256>,
     /// The highest number at which both sides have run the probe.
     highest: AtomicU64,
+    /// Whether a pause has failed a probe, and none has run since. A source may limit `eth_call` alone, and each pause stops
+    /// the following too. So only a client's call then causes a probe.
+    is_limited: AtomicBool,
     turns: Turns,
 }
 
@@ -66,6 +69,7 @@ impl Comparisons {
             running: Mutex::default(),
             last_head: Mutex::default(),
             highest: AtomicU64::new(0),
+            is_limited: AtomicBool::new(false),
             turns: Turns::with_count(OLDER_AT_ONCE),
         }
     }
@@ -79,15 +83,15 @@ impl Evm {
     /// Fails if the chain has other rules at `header` than these, or if the call must first [wait](Self::wait_for_comparison).
     pub(super) fn ensure_source_agrees(
         &self,
-        header: &TrustedHeader,
+        block: B256,
+        header: &Header,
         rules: Rules,
     ) -> Result<(), Error> {
-        let agrees = match self.comparisons.verdict(header.hash(), rules) {
+        let agrees = match self.comparisons.verdict(block, rules) {
             Some(Verdict::Agrees(agrees)) => agrees,
-            None if self.hot.source.gateway().has_source() => {
-                return Err(Error::Unprobed(header.hash()));
-            }
-            _ => !self.forks.list.lock().has_other_evm_at(header.timestamp_ms / 1_000),
+            _ if self.forks.list.lock().agrees_at(header, rules.fork) => true,
+            None if self.hot.source.gateway().has_source() => return Err(Error::Unprobed(block)),
+            _ => !self.forks.list.lock().may_have_other_evm_at(header.timestamp),
         };
         if agrees { Ok(()) } else { Err(Error::NoRules(NoRules::OtherEvm(header.number))) }
     }
@@ -118,8 +122,8 @@ impl Evm {
         }
     }
 
-    /// Compares each block as it becomes the latest, until this is dropped. So calls go on while the source is down, and
-    /// a backup has the verdict.
+    /// Compares each head as the source names it, until this is dropped. So calls go on while the source is down, even if it
+    /// fails during the heal to that head, and a backup has the verdict.
     pub(in crate::http::rpc) fn keep_comparing(self: &Arc<Self>) {
         if !self.hot.source.gateway().has_source() || self.hot.source.evm_fork().is_some() {
             return;
@@ -127,7 +131,9 @@ impl Evm {
         let weak = Arc::downgrade(self);
         let compare_heads = move || {
             while let Some(this) = Weak::upgrade(&weak) {
-                if let Some(block) = this.latest()
+                let head = this.forks.head.lock().as_ref().map(TrustedHeader::hash);
+                if let Some(block) = this.latest().map(|latest| head.unwrap_or(latest))
+                    && !this.comparisons.is_limited.load(SeqCst)
                     && block != *this.comparisons.last_head.lock()
                 {
                     this.begin_comparison(block, None);
@@ -146,7 +152,7 @@ impl Evm {
         head.is_from_root_source().then(|| head.hash())
     }
 
-    /// Joins the comparison at `block`, or begins one. Any block but the latest needs a `turn`.
+    /// Joins the comparison at `block`, or begins one. Any block but the head or the latest needs a `turn`.
     fn begin_comparison(self: &Arc<Self>, block: B256, turn: Option<Turn>) -> Comparison {
         let is_new_head = turn.is_none()
             && std::mem::replace(&mut *self.comparisons.last_head.lock(), block) != block;
@@ -168,6 +174,7 @@ impl Evm {
                 Error::RootSource(failure) => format!("the source {failure}"),
                 error => error.to_string(),
             })));
+            this.forks.save();
         };
         if thread::Builder::new().name("comparison".into()).spawn(compare).is_ok() {
             running.insert(block, comparison.clone());
@@ -179,29 +186,41 @@ impl Evm {
     /// have the share of one client in the source's rate.
     fn compare(&self, block: B256, is_new_head: bool) -> Result<(), Error> {
         let (source, comparisons) = (&*self.hot.source, &self.comparisons);
-        let trusted = self.hot.open(BlockId::Hash(block))?.header;
+        let head = self.forks.head.lock().clone().filter(|head| head.hash() == block);
+        let trusted = match head {
+            Some(head) => head,
+            None => TrustedHeader::clone(&self.hot.open(BlockId::Hash(block))?.header),
+        };
         let (header, rules) = &*self.block(&trusted, None)?;
         if comparisons.verdict(block, *rules).is_some() {
             return Ok(());
         }
         let client = Host::of(Ipv4Addr::UNSPECIFIED.into());
-        let theirs = source.gateway().probe(block, *rules, (!is_new_head).then_some(client));
-        let is_past = source.is_pinned() || trusted.number < comparisons.highest.load(SeqCst);
+        let is_old = || trusted.number < comparisons.highest.load(SeqCst);
+        let payer = (!is_new_head).then_some(client);
+        let theirs = source.gateway().probe(block, *rules, payer, !is_new_head && is_old());
+        let is_past = source.is_pinned() || is_old();
         let verdict = match theirs {
             Ok(Some(theirs)) => {
+                comparisons.is_limited.store(false, SeqCst);
                 let deadline = Instant::now() + TIMEOUT;
-                let state = self.hot.open(BlockId::Hash(block))?;
+                // The probe reads only accounts that nobody uses, so another block's state will do.
+                let state = self.hot.open(BlockId::Hash(block));
+                let state = state.or_else(|_| self.hot.open(BlockId::Latest))?;
                 let state = HeldState::new(source, state, deadline, client, false);
                 let request = Request { transaction: probe(*rules), ..Request::default() };
                 let call = Call::new(request, state, header, source.network(), *rules, deadline)?;
                 let agrees = theirs == call.output()?;
-                self.forks.note_comparison(header.timestamp, agrees);
+                self.forks.note_comparison(header, rules.fork, agrees);
                 comparisons.highest.fetch_max(trusted.number, SeqCst);
                 Verdict::Agrees(agrees)
             }
             Ok(None) => Verdict::NotOffered,
             Err(failure) if is_past && is_refusal(&failure) => Verdict::NotOffered,
-            Err(failure) => return Err(failure.into()),
+            Err(failure) => {
+                comparisons.is_limited.fetch_or(matches!(failure, SourceError::Paused), SeqCst);
+                return Err(failure.into());
+            }
         };
         comparisons.verdicts.insert(block, (*rules, verdict));
         Ok(())

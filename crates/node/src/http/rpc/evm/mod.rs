@@ -98,7 +98,7 @@ impl Evm {
         let state = self.hot.open(block)?;
         let (header, rules) = &*self.block(&state.header, request.block.time)?;
         if state.header.is_from_root_source() && source.evm_fork().is_none() {
-            self.ensure_source_agrees(&state.header, *rules)?;
+            self.ensure_source_agrees(state.header.hash(), header, *rules)?;
         }
         let start = Instant::now();
         let deadline =
