@@ -42,7 +42,7 @@ The second version let a call run when the probe had failed, so that calls would
 A refusal can mean three things, and clients have no common code for any of them. So the node records two facts.
 
 - **Whether this source has ever run the probe.** If so, a refusal is a failure. If not, the node asks for the probe at `"latest"`, which every backend has. Only a source that refuses that too runs no calls. A timeout, a server's error, HTTP 429 and errors -32002, -32005 and -32603 show nothing.
-- **The highest block that has been compared.** go-ethereum keeps 128 states, and a node or a backup may hold older ones. A refusal of an earlier block lets calls run, since an undescribed fork would show at the later block too. If one has shown, [calls run only up to the last block that has agreed](bugs/ethereum/compared-blocks-are-forgotten.md).
+- **The newest block that has been compared.** go-ethereum keeps 128 states, and a node or a backup may hold older ones. A refusal of an earlier block lets calls run, since an undescribed fork would show at the later block too. If one has shown, [calls run only up to the last block that has agreed](bugs/ethereum/compared-blocks-are-forgotten.md).
 
 ## What is left
 

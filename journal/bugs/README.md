@@ -13,6 +13,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
+| [A limit on `eth_call` alone pauses the following](ethereum/sources-that-limit-calls.md) | `known_issue_a_node_follows_a_source_that_limits_only_its_calls` |
 | [No call runs if the source takes no block hash in a call](ethereum/sources-that-limit-calls.md) | `known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
@@ -556,6 +557,7 @@ Root sources, other clients, and forks of a pinned state.
 - [The comparison with the source's EVM could be skipped, or could wait behind a client's requests](ethereum/probe-is-skipped.md)
 - [The node did not record which blocks' EVM had agreed](ethereum/compared-blocks-are-forgotten.md)
 - [A source that limits or fails only `eth_call` stopped reads, calls or a return](ethereum/sources-that-limit-calls.md)
+- [A node's first search for logs failed if the source had pruned old receipts](ethereum/first-search-needs-pruned-receipts.md)
 - [A node that came back fetched every missed header](ethereum/return-fetches-every-header.md)
 - [Reads went on at an abandoned branch beside a standby that lagged](ethereum/reorg-beside-a-lagging-standby.md)
 - [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)

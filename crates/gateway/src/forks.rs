@@ -52,8 +52,16 @@ pub enum NoRules {
 #[derive(Clone, Serialize, Deserialize)]
 struct Agreement {
     fork: Fork,
+    /// The probe tries fewer precompiles under such rules.
+    is_assumed: bool,
     first: (u64, u64),
     last: (u64, u64),
+}
+
+impl Agreement {
+    fn is_about(&self, rules: Rules) -> bool {
+        self.fork == rules.fork && self.is_assumed == rules.is_assumed
+    }
 }
 
 /// The forks of a chain.
@@ -71,7 +79,7 @@ pub struct ForkList {
     /// The time of the earliest block at which a source has run the [probe](larkspur_evm::probe) with another result.
     #[serde(default)]
     other_evm_from: Option<u64>,
-    /// At most one for each fork.
+    /// At most two for each fork.
     #[serde(default)]
     agreements: Vec<Agreement>,
     /// Whether a source has answered, if only to say that it lacks the method.
@@ -154,22 +162,27 @@ impl ForkList {
         }
     }
 
-    /// Notes that the results have agreed at `header` under this `fork`. It follows [`Self::note_comparison`].
-    pub fn note_agreement(&mut self, header: &Header, fork: Fork) {
+    /// Notes that the results have agreed at `header` under these `rules`. It follows [`Self::note_comparison`].
+    pub fn note_agreement(&mut self, header: &Header, rules: Rules) {
         let block = (header.timestamp, header.number);
-        match self.agreements.iter_mut().find(|it| it.fork == fork) {
+        match self.agreements.iter_mut().find(|it| it.is_about(rules)) {
             Some(it) => {
                 it.first = it.first.min(block);
                 it.last = it.last.max(block);
             }
-            None => self.agreements.push(Agreement { fork, first: block, last: block }),
+            None => self.agreements.push(Agreement {
+                fork: rules.fork,
+                is_assumed: rules.is_assumed,
+                first: block,
+                last: block,
+            }),
         }
     }
 
-    /// Whether the chain's EVM is known to be this node's under `fork` at `header`.
-    pub fn agrees_at(&self, header: &Header, fork: Fork) -> bool {
+    /// Whether the chain's EVM is known to be this node's under `rules` at `header`.
+    pub fn agrees_at(&self, header: &Header, rules: Rules) -> bool {
         let block = (header.timestamp, header.number);
-        self.agreements.iter().any(|it| it.fork == fork && (it.first..=it.last).contains(&block))
+        self.agreements.iter().any(|it| it.is_about(rules) && (it.first..=it.last).contains(&block))
     }
 
     /// Whether a difference that was seen may hold at this `time`. It may have begun at any time after the last agreement.

@@ -32,6 +32,9 @@ const MAX_ANSWER_BYTES: usize = 16 << 20;
 /// The most blocks that a subscription undoes and catches up on at once: a default window.
 const MAX_STEPS: usize = 128;
 
+/// A source that prunes still has the receipts of so many blocks.
+const RECENT_BLOCKS: u64 = 32;
+
 /// A block that the chain gains or loses.
 #[derive(Clone)]
 pub struct Step {
@@ -74,10 +77,27 @@ impl Chain<'_> {
             return Ok(header.receipts_root != EMPTY_ROOT_HASH);
         }
         let has_true_blooms = || *self.answers.has_true_blooms.lock();
-        if has_true_blooms().is_none() {
-            self.receipts(block)?;
+        if has_true_blooms().is_none()
+            && let Err(failure) = self.receipts(block)
+        {
+            // The source may have pruned the receipts of old blocks.
+            self.prove_a_recent_bloom().ok();
+            has_true_blooms().ok_or(failure)?;
         }
         Ok(has_true_blooms() == Some(false))
+    }
+
+    /// Proves the receipts of the newest block whose bloom is not empty, if that block is near the head.
+    fn prove_a_recent_bloom(&self) -> Result<()> {
+        let mut hash = self.head.hash();
+        for _ in 0..self.head.number.min(RECENT_BLOCKS) {
+            let link = self.link(hash)?;
+            if !link.header()?.logs_bloom.is_zero() {
+                return self.receipts(&link).map(drop);
+            }
+            hash = link.parent_hash;
+        }
+        Ok(())
     }
 
     /// The blocks of a range whose blooms allow a match.

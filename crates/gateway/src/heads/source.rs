@@ -17,6 +17,9 @@ use crate::SourceError;
 
 const CHAIN_ID: &str = "eth_chainId";
 
+/// A call for an ancestor that hangs or meets a pause costs as much time as so many rounds of a walk, and counts as those.
+const ROUNDS_LIKE_A_TIMEOUT: u64 = 64;
+
 /// Reads wait while a source names an older branch. So a balancer is asked again at once, so many times.
 const QUICK_POLLS: u32 = 3;
 
@@ -353,6 +356,9 @@ impl Source {
 
     /// A failure of this call costs nothing but time.
     pub(super) fn on_ancestor(&mut self, mut answers: Vec<Answer>, block: BlockRef, now: Duration) {
+        if self.paused_until > now || matches!(answers[..], [Err(SourceError::TimedOut(_))]) {
+            self.far_rounds = self.far_rounds.max(ROUNDS_LIKE_A_TIMEOUT);
+        }
         if let Some(walk) = &mut self.walk
             && let Some(answer) = answers.pop()
             && let Some((chain_id, is_ancestor)) = ancestor::shown_in(answer, block)

@@ -97,6 +97,21 @@ fn a_search_fetches_only_what_the_blooms_allow_and_a_second_one_nothing() {
     }
 }
 
+#[test]
+fn a_first_search_needs_no_receipts_that_the_source_has_pruned() {
+    let chain = chain_of(CHAIN_ID, 3);
+    let (node, source) = (Node::at(&chain), Source::of(&chain));
+    let newest = serde_json::to_string(&chain.head().receipts).unwrap();
+    let pruned = Scripted(|method, params: Value| {
+        if method.contains("Receipt") && !newest.contains(params[0].as_str().unwrap()) {
+            return Err(larkspur_gateway::SourceError::Refused(method, Some(4444)));
+        }
+        source.call(method, params)
+    });
+    let quiet = Filter { addresses: vec![Address::ZERO], topics: Vec::new() };
+    assert_eq!(node.ask(&pruned, |it| it.logs_in_range(1..=3, &quiet)).unwrap(), "[]");
+}
+
 /// Checks that the node answers only if it trusts a source that writes each answer as `change` leaves it.
 fn assert_needs_trust(chain: &Model, change: impl Fn(&mut Value)) {
     let source = Source::of(chain);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use larkspur_chain::{Network, TrustedHeader};
-use larkspur_evm::{BlobParams, Fork, Header};
+use larkspur_evm::{BlobParams, Header, Rules};
 use larkspur_gateway::{Description, ForkList};
 use larkspur_store::OsFileSystem;
 use parking_lot::Mutex;
@@ -149,14 +149,14 @@ impl Forks {
     }
 
     /// See [`ForkList::note_comparison`]. It saves a new verdict. One more block that agrees is left to the next [`Self::save`].
-    pub(crate) fn note_comparison(&self, header: &Header, fork: Fork, agrees: bool) {
+    pub(crate) fn note_comparison(&self, header: &Header, rules: Rules, agrees: bool) {
         let time = header.timestamp;
         // Calls need not wait for the file while nothing changes.
         if self.list.lock().has_other_evm_at(time) == agrees {
             self.change(|list| list.note_comparison(time, agrees));
         }
         if agrees {
-            self.list.lock().note_agreement(header, fork);
+            self.list.lock().note_agreement(header, rules);
         }
     }
 

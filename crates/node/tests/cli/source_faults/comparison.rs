@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread;
 
 use alloy_primitives::B256;
-use larkspur_evm::{Fork, probe};
+use larkspur_evm::{Fork, Rules, probe};
 use serde_json::{Value, json};
 
 use super::NETWORK;
@@ -33,6 +33,13 @@ fn under_wrong_rules(flags: &str) -> Proved {
 
 fn other_result() -> Value {
     json!({ "result": format!("0x{:064x}{:064x}", 0x6c61_726b, 1) })
+}
+
+/// The reply of a source whose EVM is the node's.
+fn own_result(proved: &Proved) -> Value {
+    let rules = Rules { is_assumed: true, ..Fork::Cancun.into() };
+    let answer = proved.it.node.call("eth_call", json!([probe(rules), "0x2"]));
+    json!({ "result": answer["result"].as_str().expect("the node runs the probe") })
 }
 
 fn refusal(code: i64, message: &str) -> Value {
@@ -113,8 +120,8 @@ fn calls_go_on_however_a_source_says_that_it_runs_none() {
 
 /// Has the source agree with the node from now on, which it does at block 3.
 fn agree_at_block_3(proved: &Proved) {
-    let result = proved.it.node.call("eth_call", json!([probe(Fork::Cancun.into()), "0x2"]));
-    serve_calls(proved, move |_| json!({ "result": result["result"] }));
+    let result = own_result(proved);
+    serve_calls(proved, move |_| result.clone());
     proved.mine(&[]);
     assert_eq!(call_at(proved, "0x3")["result"], "0x");
     proved.chain.lock().template.timestamp += 1;
@@ -143,6 +150,25 @@ fn no_call_runs_at_an_uncompared_block_between_the_last_agreement_and_a_differen
 }
 
 #[test]
+fn a_new_head_with_a_lower_number_is_not_taken_for_an_old_block() {
+    let proved = under_wrong_rules("");
+    agree_at_block_3(&proved);
+    proved.mine(&[]);
+    assert_eq!(call_at(&proved, "0x4")["result"], "0x");
+    serve_calls(&proved, |_| refusal(-32000, "no such header"));
+    let head = {
+        let mut chain = proved.chain.lock();
+        chain.blocks.truncate(3);
+        chain.template.timestamp += 1;
+        chain.mine(&[]);
+        json!(chain.blocks[3].hash)
+    };
+    let latest = || proved.it.node.call("eth_getBlockByNumber", json!(["latest", false]));
+    wait_until("the new head", || latest()["result"]["hash"] == head);
+    assert_eq!(call_at(&proved, "latest")["error"]["code"], -32603);
+}
+
+#[test]
 fn compared_blocks_need_no_probe_after_a_restart_or_in_a_backup() {
     let mut proved = under_wrong_rules("");
     agree_at_block_3(&proved);
@@ -168,9 +194,9 @@ fn compared_blocks_need_no_probe_after_a_restart_or_in_a_backup() {
 #[should_panic = "no call runs"]
 fn known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call() {
     let proved = under_wrong_rules("");
-    let result = proved.it.node.call("eth_call", json!([probe(Fork::Cancun.into()), "0x2"]));
+    let result = own_result(&proved);
     serve_calls(&proved, move |block| match block {
-        Value::String(_) => json!({ "result": result["result"] }),
+        Value::String(_) => result.clone(),
         _ => refusal(-32602, "invalid argument 1"),
     });
     proved.mine(&[]);
@@ -220,6 +246,27 @@ fn after_a_probe_has_met_a_pause_only_a_call_causes_the_next() {
     assert_eq!(call_at(&proved, "latest")["error"]["code"], -32004);
     proved.mine(&[]);
     wait_until("a probe without a call", || probes.load(SeqCst) > 1);
+}
+
+#[test]
+#[should_panic = "the node has stopped following"]
+fn known_issue_a_node_follows_a_source_that_limits_only_its_calls() {
+    let proved = under_wrong_rules("");
+    let probes = serve_calls(&proved, |_| json!({ "status": 429, "retry-after": 60 }));
+    proved.mine(&[]);
+    wait_until("the probe", || probes.load(SeqCst) > 0);
+    let node = &proved.it.node;
+    let has_stopped = || node.log().contains("the root source cannot be used");
+    let mut blocks = 3..20u64;
+    wait_until("a pause, or 17 more blocks", || {
+        if node.status()["head"] == blocks.start {
+            proved.chain.lock().mine(&[]);
+            blocks.next();
+        }
+        has_stopped() || blocks.is_empty()
+    });
+    assert_eq!(probes.load(SeqCst), 1);
+    assert!(!has_stopped(), "the node has stopped following");
 }
 
 #[test]

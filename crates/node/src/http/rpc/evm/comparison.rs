@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -54,8 +54,9 @@ pub(super) struct Comparisons {
     running: Mutex<HashMap<B256, Comparison>>,
     /// The last block whose comparison was begun while it was the head, or the latest.
     last_head: Mutex<B256>,
-    /// The highest number at which both sides have run the probe.
-    highest: AtomicU64,
+    /// The time and the number of the newest block at which both sides have run the probe. Forks go by time, and a
+    /// reorganisation may lower the number.
+    newest: Mutex<(u64, u64)>,
     /// Whether a pause has failed a probe, and none has run since. A source may limit `eth_call` alone, and each pause stops
     /// the following too. So only a client's call then causes a probe.
     is_limited: AtomicBool,
@@ -68,7 +69,7 @@ impl Comparisons {
             verdicts: Cache::new(KEPT_BLOCKS),
             running: Mutex::default(),
             last_head: Mutex::default(),
-            highest: AtomicU64::new(0),
+            newest: Mutex::default(),
             is_limited: AtomicBool::new(false),
             turns: Turns::with_count(OLDER_AT_ONCE),
         }
@@ -89,7 +90,7 @@ impl Evm {
     ) -> Result<(), Error> {
         let agrees = match self.comparisons.verdict(block, rules) {
             Some(Verdict::Agrees(agrees)) => agrees,
-            _ if self.forks.list.lock().agrees_at(header, rules.fork) => true,
+            _ if self.forks.list.lock().agrees_at(header, rules) => true,
             None if self.hot.source.gateway().has_source() => return Err(Error::Unprobed(block)),
             _ => !self.forks.list.lock().may_have_other_evm_at(header.timestamp),
         };
@@ -196,7 +197,8 @@ impl Evm {
             return Ok(());
         }
         let client = Host::of(Ipv4Addr::UNSPECIFIED.into());
-        let is_old = || trusted.number < comparisons.highest.load(SeqCst);
+        let age = (header.timestamp, header.number);
+        let is_old = || age < *comparisons.newest.lock();
         let payer = (!is_new_head).then_some(client);
         let theirs = source.gateway().probe(block, *rules, payer, !is_new_head && is_old());
         let is_past = source.is_pinned() || is_old();
@@ -211,8 +213,9 @@ impl Evm {
                 let request = Request { transaction: probe(*rules), ..Request::default() };
                 let call = Call::new(request, state, header, source.network(), *rules, deadline)?;
                 let agrees = theirs == call.output()?;
-                self.forks.note_comparison(header, rules.fork, agrees);
-                comparisons.highest.fetch_max(trusted.number, SeqCst);
+                self.forks.note_comparison(header, *rules, agrees);
+                let mut newest = comparisons.newest.lock();
+                *newest = age.max(*newest);
                 Verdict::Agrees(agrees)
             }
             Ok(None) => Verdict::NotOffered,
