@@ -102,14 +102,14 @@ fn a_first_search_needs_no_receipts_that_the_source_has_pruned() {
     let chain = chain_of(CHAIN_ID, 3);
     let (node, source) = (Node::at(&chain), Source::of(&chain));
     let newest = serde_json::to_string(&chain.head().receipts).unwrap();
-    let pruned = Scripted(|method, params: Value| {
+    let pruned = Scripted(|method: &'static str, params: Value| {
         if method.contains("Receipt") && !newest.contains(params[0].as_str().unwrap()) {
             return Err(larkspur_gateway::SourceError::Refused(method, Some(4444)));
         }
         source.call(method, params)
     });
     let quiet = Filter { addresses: vec![Address::ZERO], topics: Vec::new() };
-    assert_eq!(node.ask(&pruned, |it| it.logs_in_range(1..=3, &quiet)).unwrap(), "[]");
+    assert_eq!(node.ask(&pruned, |it| it.logs_in_range(1..=3, &quiet)).unwrap(), json!([]));
 }
 
 /// Checks that the node answers only if it trusts a source that writes each answer as `change` leaves it.

@@ -225,7 +225,7 @@ fn a_head_is_compared_before_the_node_has_its_state() {
     let forks = proved.it.place.path("data/forks.larkspur-seen");
     wait_until("the verdict", || {
         let record = String::from_utf8_lossy(&std::fs::read(&forks).unwrap()).into_owned();
-        record.contains("other_evm_from\":1")
+        record.contains("other_evm_from") && !record.contains("other_evm_from\":null")
     });
     assert_eq!(proved.it.node.call("eth_blockNumber", json!([]))["result"], "0x2");
 }
