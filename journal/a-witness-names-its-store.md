@@ -35,6 +35,7 @@ Nodes that have run `init` still begin a network together, because a witness at 
 ## What it costs
 
 - With one of three nodes down, the other two confirm nothing if one of them has a new store or a backup. The operator must give the word. A node with a new store used to vote beside any one witness.
+- A node that sees a peer join, and cannot vote at any time after that peer came, does not count that peer by itself. Release 0.4.0 did not either.
 - A node saves its notes once at its first header, once when it is vouched for, and once for each new store of a witness.
 - A node asks all its witnesses again whenever one connects. An answer has about 10 bytes more.
 
@@ -42,5 +43,5 @@ Nodes that have run `init` still begin a network together, because a witness at 
 
 - A folder that is copied back by other means than `larkspur backup` keeps its name. So does a backup of a folder on which only earlier releases have run.
 - A witness of an earlier release says none of this. It is judged by its first `Holding` on each connection, as release 0.4.0 judged it.
-- A node that has no record of a witness believes that witness's own record, which a stale replica can have earned it.
+- A node that has no record of a witness believes that witness's own record, which a stale replica can have earned it. It does not if it has seen that witness empty on the present connection.
 - A joiner saves its record at its first header, beside its first writes. If it crashes with a complete state and without the record, it passes for a folder of an earlier release. It has a new name all the same.

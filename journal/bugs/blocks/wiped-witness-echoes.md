@@ -56,3 +56,10 @@ On real nodes, both the stale node and the other made a second block in each of 
 
 The scripts of the second and third testers show nothing in any of their eight forms, and their controls pass.
 The tests are in `origins.rs` in `crates/sync/tests/traps/votes/`, and the last in `released.rs` beside it.
+
+## That fix dropped a guard
+
+A second reader of the changed tests saw that a node without a record of a witness believed that witness, even if it had just seen it empty. Every node lacks records at its first start after the upgrade.
+So a wiped peer that a stale replica had vouched for counted, which the earlier code refused while the connection lasted. This was shown in a test of the engine, and not on real nodes.
+
+Such a witness now counts by itself only once the node could vote beside it. `an_unrecorded_witness_that_was_seen_empty_counts_only_once_another_has_vouched_for_this_node` fails without that.

@@ -71,9 +71,10 @@ struct Witness {
     came_with_chain: Option<bool>,
     /// Whether this node could vote at some time since the witness came with its present store.
     is_accepted: bool,
-    /// Its last `Holding`, and whether it has said that it is joining.
+    /// Its last `Holding`.
     offer: Offer,
-    is_joining: bool,
+    /// Whether it has said on this connection that it is joining, or answered that it is empty.
+    was_empty: bool,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
     /// When it was last asked, and the question if it still owes the answer.
@@ -105,13 +106,16 @@ impl Witness {
 
     /// Whether its chain is more than a copy of a stale one.
     fn has_own_chain(&self, origins: &Origins) -> bool {
+        let is_recorded = origins.store_of(self.node).is_some();
+        // Whoever has vouched for it since may be as far behind as this node.
+        if self.was_empty && !is_recorded {
+            return false;
+        }
         if self.speaks_lark_4 {
             return self.credentials.is_some_and(|it| origins.counts(self.node, it));
         }
         // A release cannot open a later one's store, so a peer whose store is recorded has lost it.
-        self.came_with_chain == Some(true)
-            && !self.is_joining
-            && origins.store_of(self.node).is_none()
+        self.came_with_chain == Some(true) && !is_recorded
     }
 
     /// Whether it can vote itself. An earlier release does not say, and is given the benefit of the doubt.
@@ -140,7 +144,7 @@ impl Witness {
             }
             Some(parent) if has_state || newest.is_some() => Tip::At(parent),
             None if is_of_block_1 && has_state => Tip::At(asked.question.parent),
-            None if is_of_block_1 && self.is_joining => Tip::Empty(genesis),
+            None if is_of_block_1 && self.was_empty => Tip::Empty(genesis),
             _ => Tip::Unknown,
         }
     }
@@ -243,7 +247,7 @@ impl Witnesses {
 
     pub(crate) fn on_joining(&mut self, peer: PeerId) {
         if let Some(witness) = self.peers.get_mut(&peer) {
-            witness.is_joining = true;
+            witness.was_empty = true;
         }
     }
 
@@ -419,6 +423,7 @@ impl Witnesses {
             asked.answer.next = shown;
             if witness.speaks_lark_4 {
                 asked.answer.tip = tip;
+                witness.was_empty |= matches!(tip, Tip::Empty(_));
             }
         } else {
             asked.owes[1] = false;

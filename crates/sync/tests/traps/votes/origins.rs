@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use larkspur_store::Store;
-use larkspur_wire::{Credentials, Encoding};
+use larkspur_wire::{Credentials, Encoding, Have};
 
 use super::*;
 use crate::chain::VETERAN;
@@ -61,6 +61,48 @@ fn a_wiped_witness_does_not_count_after_it_has_joined_and_connected_again() {
         joiner.gossip(6, &COMPLETE);
         assert!(!votes_beside(&mut joiner, &chain, WIPED));
         joiner.disconnect(6);
+    }
+}
+
+/// Has peer 6 connect, show that it is empty, by its greeting or else by an answer, and join.
+fn see_join(joiner: &mut Joiner, chain: &Chain, greets: bool) {
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &EMPTY);
+    if greets {
+        joiner.gossip(6, &Gossip::Have(Have { is_joining: true, ..Have::default() }));
+    } else {
+        let empty = Tip::Empty(chain.network.genesis_hash());
+        joiner.run_for(chain, A_WHILE, |it| it.peer == 6 && it.show_tip_as(empty, WIPED));
+    }
+    joiner.gossip(6, &COMPLETE);
+}
+
+#[test]
+fn an_unrecorded_witness_that_was_seen_empty_counts_only_once_another_has_vouched_for_this_node() {
+    for greets in [false, true] {
+        for credentials in [WIPED, WIPED_AND_VOUCHED_FOR] {
+            let (mut joiner, chain) = one_of_three();
+            see_join(&mut joiner, &chain, greets);
+            assert!(!votes_beside(&mut joiner, &chain, credentials));
+
+            joiner.connect_quietly(5);
+            agree(&mut joiner, &chain, &[(5, VETERAN)]);
+            joiner.disconnect(5);
+            assert!(votes_beside(&mut joiner, &chain, credentials));
+        }
+    }
+}
+
+#[test]
+fn a_witness_that_goes_on_joining_into_its_recorded_store_counts() {
+    for greets in [false, true] {
+        let (mut joiner, chain) = one_of_three();
+        joiner.connect_quietly(5);
+        joiner.connect_quietly(6);
+        agree(&mut joiner, &chain, &[(5, VETERAN), (6, WIPED)]);
+        come_back(&mut joiner, &chain);
+        see_join(&mut joiner, &chain, greets);
+        assert!(votes_beside(&mut joiner, &chain, WIPED));
     }
 }
 
