@@ -26,7 +26,7 @@ These were weighed by reading, against the testers' cases. Only the last was bui
 | The asker alone records the names of stores | It would count no witness that it has never met, such as the remembered peers of a bootnode, or a peer that the operator has just named. |
 | The asker's record, and for a witness that is not in it, the witness's own | Chosen. |
 
-The name is a time and not a random number, since the engine has no randomness of its own. It needs to differ only from the same node's earlier names.
+The name is a time and not a random number, since the engine has no randomness of its own. It must differ from the same node's earlier names, and also [dates the store](bugs/blocks/new-node-beside-a-dead-bootnode.md).
 The record lies beside the floor, so it is lost when the store is, and has the floor's protection.
 
 A backup gets a new name, since it has forgotten blocks too. A store from `init` counts as new, since a start script may run `init` on any empty disk.
@@ -36,12 +36,14 @@ Nodes that have run `init` still begin a network together, because a witness at 
 
 - With one of three nodes down, the other two confirm nothing if one of them has a new store or a backup. The operator must give the word. A node with a new store used to vote beside any one witness.
 - A node that sees a peer join, and cannot vote at any time after that peer came, does not count that peer by itself. Release 0.4.0 did not either.
+- The same holds for the first block after `network restart` from a backup. The node cannot tell whether it has already confirmed blocks under that file.
 - A node saves its notes once at its first header, once when it is vouched for, and once for each new store of a witness.
 - A node asks all its witnesses again whenever one connects. An answer has about 10 bytes more.
 
 ## What is left
 
-- A folder that is copied back by other means than `larkspur backup` keeps its name. So does a backup of a folder on which only earlier releases have run.
-- A witness of an earlier release says none of this. It is judged by its first `Holding` on each connection, as release 0.4.0 judged it.
+- A folder that is copied back by other means than `larkspur backup` keeps its name. A backup of a folder on which only earlier releases have run passes as vouched for. A tester confirmed a second block on one.
+- A witness of an earlier release says none of this. It is judged by its first `Holding` on each connection, as release 0.4.0 judged it. So a wiped node votes on the word of a stale one of that release, as the tester showed too.
+- A peer that stopped at block 0 before anybody had vouched for it counts for a node that runs `init` again. Nothing tells it from a peer that is beginning the network.
 - A node that has no record of a witness believes that witness's own record, which a stale replica can have earned it. It does not if it has seen that witness empty on the present connection.
 - A joiner saves its record at its first header, beside its first writes. If it crashes with a complete state and without the record, it passes for a folder of an earlier release. It has a new name all the same.

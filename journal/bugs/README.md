@@ -47,6 +47,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 | [A node confirms no block while a large code holds up its only witness](blocks/large-code-holds-up-a-vote.md) | `known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness` |
+| [A backup of an earlier release's folder passes for the original](../a-witness-names-its-store.md#what-is-left) | `known_issue_a_backup_of_a_folder_of_an_earlier_release_is_not_vouched_for` |
+| [A wiped node goes by one witness of an earlier release](../a-witness-names-its-store.md#what-is-left) | `known_issue_a_node_that_has_joined_does_not_go_by_one_witness_of_an_earlier_release` |
 | [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md) | `known_issue_a_draft_is_not_confirmed_for_an_empty_peer_that_shows_its_header` |
 | [Under a renewed network file, a restored node refuses the blocks that it lacks](trust/renewed-file-refuses-old-blocks.md) | `known_issue_a_restored_node_takes_the_blocks_from_before_its_renewed_network_file` |
 | [An old restart file gives up later blocks that are all dated before it](trust/old-restart-file-erases-blocks.md#what-is-left) | `known_issue_a_restart_file_gives_up_no_later_blocks_even_if_all_are_dated_before_it` |
@@ -154,6 +156,10 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
 - [A new network file stopped the votes of a node that names no peer](blocks/reload-stops-a-lone-node.md)
 - [A wiped witness joined from a lagging node, and vouched for it](blocks/wiped-witness-echoes.md)
+- [A restored node vouched for itself through its follower](blocks/restored-node-vouches-for-itself.md)
+- [The record of a wiped witness outlasted the header that it rested on](blocks/record-outlasts-the-header.md)
+- [A node that ran `init` again went by a peer that had stopped at block 0](blocks/init-again-at-block-0.md)
+- [A new node never voted while one of two bootnodes was dead](blocks/new-node-beside-a-dead-bootnode.md)
 - [`go-on` just after a block ended at the next answer](blocks/word-just-after-a-block.md)
 
 ## Trust

@@ -22,7 +22,7 @@ pub struct ChainNotes {
 /// a backup, which has forgotten whatever its node did afterwards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 pub struct Origin {
-    /// When a node first ran on the store, in Unix time, or zero. It serves as a name, and is never compared for age.
+    /// When a node first ran on the store, in Unix time, or zero. It also serves as the store's name.
     pub born_ms: u64,
     /// Whether the chain is known to be no mere copy of a stale one.
     pub is_vouched_for: bool,

@@ -40,7 +40,10 @@ impl Chain {
             && !self.known.standing.follows_source
             && saved.notes.origin.as_ref() != Some(origin)
         {
-            return Some(ChainNotes { origin: Some(origin.clone()), ..saved.notes.clone() });
+            // The record may rest on the highest header, and so must not outlast the knowledge of that.
+            let highest = self.highest().or(saved.notes.highest);
+            let origin = Some(origin.clone());
+            return Some(ChainNotes { origin, highest, ..saved.notes.clone() });
         }
         let base = self.base()?;
         let highest = self.highest();

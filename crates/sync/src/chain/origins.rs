@@ -6,6 +6,7 @@
 //! store, and is lost with it. journal/a-witness-names-its-store.md has the reasons.
 
 use alloy_primitives::B256;
+use larkspur_chain::Header;
 use larkspur_store::{Origin, WitnessStore};
 use larkspur_wire::Credentials;
 
@@ -14,7 +15,11 @@ const MAX_WITNESS_STORES: usize = 64;
 
 /// What the node knows of its own store, and of those of its witnesses.
 #[derive(Debug, Default)]
-pub(super) struct Origins(Origin);
+pub(super) struct Origins {
+    record: Origin,
+    /// The tip of the first witness that has agreed with this node since the store was opened.
+    first_agreed: Option<u64>,
+}
 
 impl Origins {
     /// Those of a store that has been opened at `unix_ms`. Without a record it is vouched for only if it `is_original`.
@@ -24,16 +29,24 @@ impl Origins {
         if origin.born_ms == 0 {
             origin.born_ms = unix_ms.max(1);
         }
-        Self(origin)
+        Self { record: origin, first_agreed: None }
     }
 
     pub(super) fn record(&self) -> &Origin {
-        &self.0
+        &self.record
     }
 
     /// Notes that the operator, or a witness that can vote, has vouched for this node's chain.
     pub(super) fn on_vouched_for(&mut self) {
-        self.0.is_vouched_for = true;
+        self.record.is_vouched_for = true;
+    }
+
+    /// Notes that a witness whose chain ends at `tip` agrees with this node, which is at `base`. A block that was made
+    /// after the store comes after all that the node has forgotten. Its date alone may be wrong, so the chain must
+    /// also have been seen to grow.
+    pub(super) fn on_agreement(&mut self, tip: u64, base: &Header) {
+        let has_grown = base.number > *self.first_agreed.get_or_insert(tip);
+        self.record.is_vouched_for |= has_grown && base.timestamp_ms > self.record.born_ms;
     }
 
     /// Whether the witness `node` counts without the others. If it has lost a store that is recorded here, it does not,
@@ -41,13 +54,13 @@ impl Origins {
     pub(super) fn counts(&self, node: B256, credentials: Credentials) -> bool {
         match self.store_of(node) {
             Some(born_ms) => born_ms == credentials.born_ms,
-            None if self.0.is_vouched_for => credentials.is_vouched_for,
+            None if self.record.is_vouched_for => credentials.is_vouched_for,
             None => credentials.can_vote,
         }
     }
 
     pub(super) fn store_of(&self, node: B256) -> Option<u64> {
-        self.0.witnesses.iter().find(|it| it.node == node).map(|it| it.born_ms)
+        self.record.witnesses.iter().find(|it| it.node == node).map(|it| it.born_ms)
     }
 
     /// Records the store of the witness `node`. One of an earlier release names none.
@@ -55,7 +68,7 @@ impl Origins {
         if self.store_of(node) == born_ms {
             return;
         }
-        let stores = &mut self.0.witnesses;
+        let stores = &mut self.record.witnesses;
         stores.retain(|it| it.node != node);
         if let Some(born_ms) = born_ms {
             stores.insert(0, WitnessStore { node, born_ms });

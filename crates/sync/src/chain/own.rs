@@ -83,7 +83,7 @@ impl Chain {
             .declared()
             .any(|(header, _)| header.number > 0 || !self.witnesses.are_needed());
         let origins = Origins::resume(resume.notes.origin.clone(), is_original, self.known.unix_ms);
-        self.witnesses.set_origins(origins);
+        *self.witnesses.origins_mut() = origins;
         self.has_confirmed = resume.has_confirmed;
         // Who is trusted today has no say in what was confirmed.
         if let Some(Submitted { header, block }) = resume.submitted.clone()

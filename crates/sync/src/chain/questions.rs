@@ -152,13 +152,19 @@ impl Chain {
             self.witnesses.on_reply(peer, number, tip, credentials, shown.as_ref())
         {
             let agrees = self.agrees(&question, &answer);
+            if agrees
+                && let Tip::At(tip) = answer.tip
+                && let Some(base) = self.base().map(|base| **base)
+            {
+                self.witnesses.origins_mut().on_agreement(tip.number, &base);
+            }
             // An answer from before a witness came may also be from before that witness lost its store.
-            let accepts_all =
+            let allow_a_vote =
                 agrees && self.is_vouched_for(&self.witnesses.since_last_arrival(question));
-            if accepts_all {
+            if allow_a_vote && !self.witnesses.have_all_forgotten() {
                 self.witnesses.accept_all();
             }
-            let vouches = accepts_all || (agrees && answer.counts_alone);
+            let vouches = allow_a_vote || (agrees && answer.counts_alone);
             self.witnesses.on_verdict(peer, vouches);
             if vouches {
                 self.on_informed_peer();

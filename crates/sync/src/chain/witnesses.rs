@@ -96,12 +96,18 @@ impl Witness {
         let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
         let counts_alone = match answered.answer.tip {
             Tip::Empty(_) => false,
-            // No node can join at block 0, so this one has begun the network too.
-            Tip::At(tip) if tip.number == 0 && origins.store_of(self.node).is_none() => true,
+            // No node can join at block 0, so this one is beginning the network too.
+            Tip::At(tip) if tip.number == 0 && self.is_new(origins) => true,
             _ => self.is_accepted || self.has_own_chain(origins),
         };
         let answer = Answer { counts_alone, ..answered.answer };
         (answered.question.parent == question.parent).then_some(answer)
+    }
+
+    /// Whether nothing shows that it has been in a running network.
+    fn is_new(&self, origins: &Origins) -> bool {
+        origins.store_of(self.node).is_none()
+            && self.credentials.is_none_or(|it| !it.is_vouched_for)
     }
 
     /// Whether its chain is more than a copy of a stale one.
@@ -251,8 +257,8 @@ impl Witnesses {
         }
     }
 
-    pub(super) fn set_origins(&mut self, origins: Origins) {
-        self.origins = origins;
+    pub(super) fn origins_mut(&mut self) -> &mut Origins {
+        &mut self.origins
     }
 
     /// What the store must keep.
@@ -279,6 +285,15 @@ impl Witnesses {
             witness.is_accepted = true;
         }
         self.record_stores();
+    }
+
+    /// Whether every witness has lost its recorded store, and cannot vote. Were they accepted, this node would say
+    /// that it can vote, and they would vouch for themselves through it.
+    pub(super) fn have_all_forgotten(&self) -> bool {
+        self.peers.values().all(|witness| {
+            let stores = witness.credentials.zip(self.origins.store_of(witness.node));
+            stores.is_some_and(|(now, recorded)| now.born_ms != recorded && !now.can_vote)
+        })
     }
 
     fn record_stores(&mut self) {

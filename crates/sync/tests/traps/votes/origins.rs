@@ -174,6 +174,46 @@ fn an_answer_from_before_a_wiped_witness_came_does_not_make_that_witness_count()
 }
 
 #[test]
+fn a_node_that_has_recorded_a_wiped_witness_while_it_was_behind_is_still_behind_after_a_crash() {
+    let (mut joiner, chain) = one_of_three();
+    // It saves this header, and so would not save another for a checkpoint interval.
+    joiner.connect_quietly(7);
+    joiner.gossip(7, &Gossip::Headers(vec![chain.headers[2].signed().clone()]));
+    joiner.turn(&chain, |_| false);
+    submit_real(&mut joiner, &chain, 2).unwrap();
+
+    [5, 6].into_iter().for_each(|peer| joiner.connect_quietly(peer));
+    joiner.run(&chain, |_| false, |joiner| joiner.withheld.iter().any(|it| it.peer == 6));
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.withheld.retain_mut(|it| match it.peer {
+        5 => it.show_tip(Tip::At(chain.head().block_ref())),
+        _ => it.show_tip_as(Tip::At(chain.headers[2].block_ref()), WIPED),
+    });
+    joiner.deliver_withheld();
+    joiner.turn(&chain, |_| false);
+
+    come_back(&mut joiner, &chain);
+    joiner.connect_quietly(6);
+    agree(&mut joiner, &chain, &[(6, WIPED)]);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::Behind(4)));
+}
+
+#[test]
+fn a_node_whose_only_witness_has_lost_its_store_says_that_it_can_vote_only_once_that_one_can() {
+    let (mut joiner, chain) = back_at_block_1(1);
+    hear_of(&mut joiner, &chain, &chain.headers[1]);
+    joiner.connect_quietly(5);
+    agree(&mut joiner, &chain, &[(5, WIPED)]);
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::CaughtUp));
+    assert!(!own_credentials(&joiner).can_vote);
+
+    joiner.disconnect(5);
+    joiner.connect_quietly(5);
+    agree(&mut joiner, &chain, &[(5, Credentials { can_vote: true, ..WIPED })]);
+    assert!(own_credentials(&joiner).can_vote);
+}
+
+#[test]
 fn wiped_witnesses_count_once_all_agree_or_the_operator_has_given_the_word() {
     for has_word in [false, true] {
         let (mut joiner, chain) = one_of_three();
@@ -228,8 +268,10 @@ fn a_node_that_has_joined_votes_when_all_its_witnesses_agree_but_is_not_vouched_
 }
 
 #[test]
-fn a_node_fresh_from_init_goes_by_one_witness_that_cannot_vote_only_at_block_0() {
-    for is_at_block_0 in [true, false] {
+fn a_node_fresh_from_init_goes_by_one_witness_that_cannot_vote_only_if_both_are_new_at_block_0() {
+    for (is_at_block_0, credentials, counts) in
+        [(true, WIPED, true), (true, CUT_OFF, false), (false, CUT_OFF, false)]
+    {
         let (mut joiner, chain) = left_behind();
         joiner.config.named_peers = 2;
         joiner.witnesses = vec![5, 6];
@@ -239,8 +281,8 @@ fn a_node_fresh_from_init_goes_by_one_witness_that_cannot_vote_only_at_block_0()
             follow(&mut joiner, &chain, 1);
         }
         joiner.connect_quietly(6);
-        agree(&mut joiner, &chain, &[(6, if is_at_block_0 { WIPED } else { CUT_OFF })]);
-        assert_eq!(joiner.engine.catch_up() == Some(CatchUp::CaughtUp), is_at_block_0);
+        agree(&mut joiner, &chain, &[(6, credentials)]);
+        assert_eq!(joiner.engine.catch_up() == Some(CatchUp::CaughtUp), counts);
     }
 }
 
@@ -254,4 +296,61 @@ fn a_backup_is_another_store_that_nobody_has_vouched_for() {
     joiner.turn(&chain, |_| false);
     let after = own_credentials(&joiner);
     assert!(!after.is_vouched_for && after.born_ms != before.born_ms);
+}
+
+/// Peer 6 cannot vote, since its own only witness is peer 5, which is down. Other nodes go on with the chain.
+#[test]
+fn a_new_store_is_vouched_for_by_a_block_that_is_younger_and_came_after_a_witness_had_agreed() {
+    for (block_ms, has_agreed, counts) in
+        [(2_000, true, true), (500, true, false), (2_000, false, false)]
+    {
+        let (mut joiner, mut chain) = left_behind();
+        date(&mut chain, &[0, block_ms]);
+        joiner.config.named_peers = 2;
+        joiner.witnesses = vec![5, 6];
+        joiner.unix_ms = 1_000;
+        joiner.crash_and_forget_the_head();
+        joiner.turn(&chain, |_| false);
+        follow(&mut joiner, &chain, 1);
+        if has_agreed {
+            joiner.connect_quietly(6);
+            agree(&mut joiner, &chain, &[(6, CUT_OFF)]);
+            assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard));
+            joiner.disconnect(6);
+        }
+        joiner.unix_ms = 2_000;
+        follow(&mut joiner, &chain, 2);
+        joiner.connect_quietly(6);
+        agree(&mut joiner, &chain, &[(6, CUT_OFF)]);
+        assert_eq!(joiner.engine.catch_up() == Some(CatchUp::CaughtUp), counts);
+        assert_eq!(own_credentials(&joiner).is_vouched_for, counts);
+    }
+}
+
+#[test]
+#[should_panic = "the backup passes for the original"]
+fn known_issue_a_backup_of_a_folder_of_an_earlier_release_is_not_vouched_for() {
+    let (mut joiner, chain) = one_of_three();
+    let before = own_credentials(&joiner);
+    joiner.store().reader().save_chain_notes(Default::default()).unwrap();
+    joiner.store().reader().clone_to("/backup".as_ref()).unwrap();
+    joiner.restart(|disk| Store::open_on(Arc::new(disk.clone()), "/backup", options()).unwrap());
+    joiner.turn(&chain, |_| false);
+    let after = own_credentials(&joiner);
+    assert!(!after.can_vote && after.born_ms != before.born_ms, "it has become worse");
+    assert!(!after.is_vouched_for, "the backup passes for the original");
+}
+
+#[test]
+#[should_panic = "it goes by that witness alone"]
+fn known_issue_a_node_that_has_joined_does_not_go_by_one_witness_of_an_earlier_release() {
+    let (mut joiner, chain) = joined_from_strangers();
+    joiner.disconnect(6);
+    joiner.released.push(6);
+    joiner.connect_quietly(6);
+    joiner.gossip(6, &COMPLETE);
+    joiner.run_for(&chain, A_WHILE, |it| it.show_header(&[]));
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard), "it has become worse");
+    joiner.run_for(&chain, A_WHILE, |it| it.show_header(&chain.headers));
+    assert_eq!(joiner.engine.catch_up(), Some(CatchUp::NotHeard), "it goes by that witness alone");
 }
