@@ -12,7 +12,8 @@ Any unrecorded witness at block 0 counted, so that a network can begin.
 
 ## Fix
 
-Such a witness counts for that reason only while nobody has vouched for its store. A peer that stopped before that, in the network's first seconds, still counts.
+Such a witness counts for that reason only while nobody has vouched for its store. That alone left the bug in 2 of 3 runs, since the first answers come from peers that cannot vote yet. So an answer from block 0 now vouches for the store too.
+A peer that stopped before any answer still counts.
 
 ## Cost
 

@@ -477,7 +477,10 @@ impl Witnesses {
         if vouches {
             witness.has_vouched = true;
             self.has_operators_word &= witness.precedes_word;
-            if witness.can_vote(&self.origins) {
+            // Two nodes that begin a network vouch for each other at once, and not only at their next questions.
+            let tip = witness.answered.as_ref().map(|it| it.answer.tip);
+            let is_at_block_0 = matches!(tip, Some(Tip::At(tip)) if tip.number == 0);
+            if is_at_block_0 || witness.can_vote(&self.origins) {
                 self.origins.on_vouched_for();
             }
             self.release_remembered();

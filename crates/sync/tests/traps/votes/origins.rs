@@ -283,6 +283,7 @@ fn a_node_fresh_from_init_goes_by_one_witness_that_cannot_vote_only_if_both_are_
         joiner.connect_quietly(6);
         agree(&mut joiner, &chain, &[(6, credentials)]);
         assert_eq!(joiner.engine.catch_up() == Some(CatchUp::CaughtUp), counts);
+        assert_eq!(own_credentials(&joiner).is_vouched_for, counts);
     }
 }
 
