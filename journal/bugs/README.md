@@ -13,6 +13,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
+| [A limit on `eth_call` alone pauses the following](ethereum/sources-that-limit-calls.md) | `known_issue_a_node_follows_a_source_that_limits_only_its_calls` |
+| [No call runs if the source takes no block hash in a call](ethereum/sources-that-limit-calls.md) | `known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
 | [Calls that queue behind their client's slow ones get HTTP 408](ethereum/calls-and-answers-pass-memory.md) | `known_issue_calls_that_queue_behind_their_clients_slow_ones_get_http_408` |
 | [A pruned backend of another chain with the same id can give the head](../linking-every-head.md#what-is-left) | `known_issue_a_pruned_backend_of_another_chain_with_the_same_id_gives_no_head` |
@@ -45,6 +47,8 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Many connections of one host fill a thin link](connections/many-connections-fill-a-thin-link.md) | `known_issue_the_kernel_takes_a_buffer_of_requests_from_each_connection_of_one_host` |
 | [Wrong unchecked blocks that replace more than the size limit holds stay until a peer comes](blocks/wrong-unchecked-blocks-stay.md) | `known_issue_wrong_blocks_that_replace_more_than_the_size_limit_holds_are_rolled_back_too` |
 | [A node confirms no block while a large code holds up its only witness](blocks/large-code-holds-up-a-vote.md) | `known_issue_a_block_is_confirmed_while_a_large_message_holds_up_its_only_witness` |
+| [A backup of an earlier release's folder passes for the original](../a-witness-names-its-store.md#what-is-left) | `known_issue_a_backup_of_a_folder_of_an_earlier_release_is_not_vouched_for` |
+| [A wiped node goes by one witness of an earlier release](../a-witness-names-its-store.md#what-is-left) | `known_issue_a_node_that_has_joined_does_not_go_by_one_witness_of_an_earlier_release` |
 | [One peer's header has a node confirm a draft](blocks/one-header-vouches-for-a-draft.md) | `known_issue_a_draft_is_not_confirmed_for_an_empty_peer_that_shows_its_header` |
 | [Under a renewed network file, a restored node refuses the blocks that it lacks](trust/renewed-file-refuses-old-blocks.md) | `known_issue_a_restored_node_takes_the_blocks_from_before_its_renewed_network_file` |
 | [An old restart file gives up later blocks that are all dated before it](trust/old-restart-file-erases-blocks.md#what-is-left) | `known_issue_a_restart_file_gives_up_no_later_blocks_even_if_all_are_dated_before_it` |
@@ -152,6 +156,10 @@ Applying, confirming and taking back blocks; two headers of one number.
 - [A node that named only bootnodes did not dial them for a vote](blocks/bootnode-was-not-dialled-for-a-vote.md)
 - [A new network file stopped the votes of a node that names no peer](blocks/reload-stops-a-lone-node.md)
 - [A wiped witness joined from a lagging node, and vouched for it](blocks/wiped-witness-echoes.md)
+- [A restored node vouched for itself through its follower](blocks/restored-node-vouches-for-itself.md)
+- [The record of a wiped witness outlasted the header that it rested on](blocks/record-outlasts-the-header.md)
+- [A node that ran `init` again went by a peer that had stopped at block 0](blocks/init-again-at-block-0.md)
+- [A new node never voted while one of two bootnodes was dead](blocks/new-node-beside-a-dead-bootnode.md)
 - [`go-on` just after a block ended at the next answer](blocks/word-just-after-a-block.md)
 
 ## Trust
@@ -554,6 +562,9 @@ Root sources, other clients, and forks of a pinned state.
 - [A pinned backup ran calls under another fork than its node's `--evm-fork`](ethereum/pin-forgets-the-chosen-fork.md)
 - [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
 - [The comparison with the source's EVM could be skipped, or could wait behind a client's requests](ethereum/probe-is-skipped.md)
+- [The node did not record which blocks' EVM had agreed](ethereum/compared-blocks-are-forgotten.md)
+- [A source that limits or fails only `eth_call` stopped reads, calls or a return](ethereum/sources-that-limit-calls.md)
+- [A node's first search for logs failed if the source had pruned old receipts](ethereum/first-search-needs-pruned-receipts.md)
 - [A node that came back fetched every missed header](ethereum/return-fetches-every-header.md)
 - [Reads went on at an abandoned branch beside a standby that lagged](ethereum/reorg-beside-a-lagging-standby.md)
 - [What a source had once said counted for ever](ethereum/failed-source-keeps-its-stance.md)

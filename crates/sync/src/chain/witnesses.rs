@@ -71,9 +71,10 @@ struct Witness {
     came_with_chain: Option<bool>,
     /// Whether this node could vote at some time since the witness came with its present store.
     is_accepted: bool,
-    /// Its last `Holding`, and whether it has said that it is joining.
+    /// Its last `Holding`.
     offer: Offer,
-    is_joining: bool,
+    /// Whether it has said on this connection that it is joining, or answered that it is empty.
+    was_empty: bool,
     /// The number of the last signed header that it showed from our future.
     early_header: Option<u64>,
     /// When it was last asked, and the question if it still owes the answer.
@@ -95,23 +96,32 @@ impl Witness {
         let answered = self.answered.as_ref().filter(|it| it.id >= question.first_id)?;
         let counts_alone = match answered.answer.tip {
             Tip::Empty(_) => false,
-            // No node can join at block 0, so this one has begun the network too.
-            Tip::At(tip) if tip.number == 0 && origins.store_of(self.node).is_none() => true,
+            // No node can join at block 0, so this one is beginning the network too.
+            Tip::At(tip) if tip.number == 0 && self.is_new(origins) => true,
             _ => self.is_accepted || self.has_own_chain(origins),
         };
         let answer = Answer { counts_alone, ..answered.answer };
         (answered.question.parent == question.parent).then_some(answer)
     }
 
+    /// Whether nothing shows that it has been in a running network.
+    fn is_new(&self, origins: &Origins) -> bool {
+        origins.store_of(self.node).is_none()
+            && self.credentials.is_none_or(|it| !it.is_vouched_for)
+    }
+
     /// Whether its chain is more than a copy of a stale one.
     fn has_own_chain(&self, origins: &Origins) -> bool {
+        let is_recorded = origins.store_of(self.node).is_some();
+        // Whoever has vouched for it since may be as far behind as this node.
+        if self.was_empty && !is_recorded {
+            return false;
+        }
         if self.speaks_lark_4 {
             return self.credentials.is_some_and(|it| origins.counts(self.node, it));
         }
         // A release cannot open a later one's store, so a peer whose store is recorded has lost it.
-        self.came_with_chain == Some(true)
-            && !self.is_joining
-            && origins.store_of(self.node).is_none()
+        self.came_with_chain == Some(true) && !is_recorded
     }
 
     /// Whether it can vote itself. An earlier release does not say, and is given the benefit of the doubt.
@@ -140,7 +150,7 @@ impl Witness {
             }
             Some(parent) if has_state || newest.is_some() => Tip::At(parent),
             None if is_of_block_1 && has_state => Tip::At(asked.question.parent),
-            None if is_of_block_1 && self.is_joining => Tip::Empty(genesis),
+            None if is_of_block_1 && self.was_empty => Tip::Empty(genesis),
             _ => Tip::Unknown,
         }
     }
@@ -243,12 +253,12 @@ impl Witnesses {
 
     pub(crate) fn on_joining(&mut self, peer: PeerId) {
         if let Some(witness) = self.peers.get_mut(&peer) {
-            witness.is_joining = true;
+            witness.was_empty = true;
         }
     }
 
-    pub(super) fn set_origins(&mut self, origins: Origins) {
-        self.origins = origins;
+    pub(super) fn origins_mut(&mut self) -> &mut Origins {
+        &mut self.origins
     }
 
     /// What the store must keep.
@@ -275,6 +285,15 @@ impl Witnesses {
             witness.is_accepted = true;
         }
         self.record_stores();
+    }
+
+    /// Whether every witness has lost its recorded store, and cannot vote. Were they accepted, this node would say
+    /// that it can vote, and they would vouch for themselves through it.
+    pub(super) fn have_all_forgotten(&self) -> bool {
+        self.peers.values().all(|witness| {
+            let stores = witness.credentials.zip(self.origins.store_of(witness.node));
+            stores.is_some_and(|(now, recorded)| now.born_ms != recorded && !now.can_vote)
+        })
     }
 
     fn record_stores(&mut self) {
@@ -419,6 +438,7 @@ impl Witnesses {
             asked.answer.next = shown;
             if witness.speaks_lark_4 {
                 asked.answer.tip = tip;
+                witness.was_empty |= matches!(tip, Tip::Empty(_));
             }
         } else {
             asked.owes[1] = false;
@@ -457,7 +477,10 @@ impl Witnesses {
         if vouches {
             witness.has_vouched = true;
             self.has_operators_word &= witness.precedes_word;
-            if witness.can_vote(&self.origins) {
+            // Two nodes that begin a network vouch for each other at once, and not only at their next questions.
+            let tip = witness.answered.as_ref().map(|it| it.answer.tip);
+            let is_at_block_0 = matches!(tip, Some(Tip::At(tip)) if tip.number == 0);
+            if is_at_block_0 || witness.can_vote(&self.origins) {
                 self.origins.on_vouched_for();
             }
             self.release_remembered();
