@@ -23,4 +23,4 @@ A convoy takes one copy of the state from its servers' uplinks for each joiner, 
 ## Tests
 
 `crates/sync/tests/traps/convoys.rs`, the tests in `crates/sync/src/jobs/late.rs` and `crates/sync/src/snap/lanes.rs`, and `the_pages_of_a_piece_are_read_together_before_it_is_gathered` in `crates/serve/tests/serving/cold.rs`.
-They were not run against the code without the fix. No test covers the job that reads for late ranges; `cloud-pair.toml` with slow servers does.
+With convoys switched off three of the first fail, and without the reading ahead the last fails. The others guard against what a convoy could break, or test new functions. No test covers the job that reads for late ranges; `cloud-pair.toml` with slow servers does.
