@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -43,6 +43,8 @@ pub struct Forks {
     pub(crate) head: Arc<Mutex<Option<TrustedHeader>>>,
     /// Only a running node has one. It is held while the file is written.
     file: Arc<Mutex<Option<File>>>,
+    /// Whether a thread waits for the file in [`Self::save_unless_queued`].
+    is_save_queued: Arc<AtomicBool>,
 }
 
 struct File {
@@ -179,6 +181,17 @@ impl Forks {
         }
     }
 
+    /// The same, but leaves that to a thread that already waits to do it. So threads do not pile up behind a slow disk.
+    pub(crate) fn save_unless_queued(&self) {
+        if !self.is_save_queued.swap(true, SeqCst) {
+            let mut file = self.file.lock();
+            self.is_save_queued.store(false, SeqCst);
+            if let Some(file) = file.as_mut() {
+                file.save(&self.list);
+            }
+        }
+    }
+
     /// Saves them for the last time. The folder may be another node's afterwards.
     pub(crate) fn close(&self) {
         self.save();
@@ -211,5 +224,28 @@ fn read_record(datadir: &DataDir) -> io::Result<Option<Vec<u8>>> {
              the chain, and delete that file",
             datadir.forks().display()
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_one_thread_waits_behind_a_save_that_is_under_way() {
+        let forks = Forks::default();
+        let (sender, ended) = crossbeam_channel::unbounded();
+        thread::scope(|scope| {
+            let _under_way = forks.file.lock();
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    forks.save_unless_queued();
+                    sender.send(()).unwrap();
+                });
+            }
+            (0..7).for_each(|_| ended.recv_timeout(Duration::from_secs(60)).unwrap());
+            assert!(ended.is_empty());
+        });
+        assert!(!forks.is_save_queued.load(SeqCst));
     }
 }

@@ -231,7 +231,20 @@ fn a_head_is_compared_before_the_node_has_its_state() {
 }
 
 #[test]
-fn after_a_probe_has_met_a_pause_only_a_call_causes_the_next() {
+fn heads_are_compared_again_after_one_pause_though_no_client_calls() {
+    let proved = under_wrong_rules("");
+    let limited = serve_calls(&proved, |_| json!({ "status": 429, "retry-after": 3 }));
+    proved.chain.lock().mine(&[]);
+    wait_until("the probe", || limited.load(SeqCst) > 0);
+    let probes = serve_calls(&proved, |_| other_result());
+    for _ in 0..6 {
+        proved.mine(&[]);
+    }
+    wait_until("a probe without a call", || probes.load(SeqCst) > 0);
+}
+
+#[test]
+fn just_after_a_probe_has_met_a_pause_only_a_call_causes_the_next() {
     let proved = under_wrong_rules("");
     serve_calls(&proved, |_| json!({ "status": 429, "retry-after": 3 }));
     proved.chain.lock().mine(&[]);

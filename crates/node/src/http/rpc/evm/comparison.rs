@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -38,6 +37,28 @@ const OLDER_AT_ONCE: usize = 16;
 /// A source that fails sooner than this after a new block may leave that block uncompared.
 const HEAD_POLL: Duration = Duration::from_millis(50);
 
+/// The most heads that go uncompared after one pause.
+const LONGEST_REST: u64 = 1_024;
+
+/// The heads at which only a client's call causes a probe, because a pause has failed one. A source may limit `eth_call`
+/// alone, and each pause stops the following too.
+#[derive(Default)]
+struct Rest {
+    heads: u64,
+    /// The number of the first head after it.
+    end: u64,
+}
+
+impl Rest {
+    /// Begins one, unless it has begun. It is four times as long as the last, if no probe has run since.
+    fn on_pause(&mut self, number: u64) {
+        if number >= self.end {
+            self.heads = (self.heads * 4).clamp(4, LONGEST_REST);
+            self.end = number.saturating_add(self.heads + 1);
+        }
+    }
+}
+
 /// It ends with the reason why there is no verdict, if there is none.
 type Comparison = watch::Receiver<Option<Result<(), String>>>;
 
@@ -57,9 +78,7 @@ pub(super) struct Comparisons {
     /// The time and the number of the newest block at which both sides have run the probe. Forks go by time, and a
     /// reorganisation may lower the number.
     newest: Mutex<(u64, u64)>,
-    /// Whether a pause has failed a probe, and none has run since. A source may limit `eth_call` alone, and each pause stops
-    /// the following too. So only a client's call then causes a probe.
-    is_limited: AtomicBool,
+    rest: Mutex<Rest>,
     turns: Turns,
 }
 
@@ -70,7 +89,7 @@ impl Comparisons {
             running: Mutex::default(),
             last_head: Mutex::default(),
             newest: Mutex::default(),
-            is_limited: AtomicBool::new(false),
+            rest: Mutex::default(),
             turns: Turns::with_count(OLDER_AT_ONCE),
         }
     }
@@ -132,9 +151,10 @@ impl Evm {
         let weak = Arc::downgrade(self);
         let compare_heads = move || {
             while let Some(this) = Weak::upgrade(&weak) {
-                let head = this.forks.head.lock().as_ref().map(TrustedHeader::hash);
-                if let Some(block) = this.latest().map(|latest| head.unwrap_or(latest))
-                    && !this.comparisons.is_limited.load(SeqCst)
+                let head = this.forks.head.lock().as_ref().map(|head| (head.hash(), head.number));
+                if let Some((block, number)) =
+                    this.latest().map(|latest| head.unwrap_or((latest, 0)))
+                    && number >= this.comparisons.rest.lock().end
                     && block != *this.comparisons.last_head.lock()
                 {
                     this.begin_comparison(block, None);
@@ -175,7 +195,7 @@ impl Evm {
                 Error::RootSource(failure) => format!("the source {failure}"),
                 error => error.to_string(),
             })));
-            this.forks.save();
+            this.forks.save_unless_queued();
         };
         if thread::Builder::new().name("comparison".into()).spawn(compare).is_ok() {
             running.insert(block, comparison.clone());
@@ -204,7 +224,7 @@ impl Evm {
         let is_past = source.is_pinned() || is_old();
         let verdict = match theirs {
             Ok(Some(theirs)) => {
-                comparisons.is_limited.store(false, SeqCst);
+                *comparisons.rest.lock() = Rest::default();
                 let deadline = Instant::now() + TIMEOUT;
                 // The probe reads only accounts that nobody uses, so another block's state will do.
                 let state = self.hot.open(BlockId::Hash(block));
@@ -221,7 +241,9 @@ impl Evm {
             Ok(None) => Verdict::NotOffered,
             Err(failure) if is_past && is_refusal(&failure) => Verdict::NotOffered,
             Err(failure) => {
-                comparisons.is_limited.fetch_or(matches!(failure, SourceError::Paused), SeqCst);
+                if matches!(failure, SourceError::Paused) {
+                    comparisons.rest.lock().on_pause(header.number);
+                }
                 return Err(failure.into());
             }
         };
