@@ -138,6 +138,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [A join on cloud volumes](a-join-on-cloud-volumes.md)
 - [Cold joiners go in a convoy](cold-joiners-in-a-convoy.md)
 - [A cold fleet on many machines](a-cold-fleet-on-many-machines.md)
+- [Did the work on cold stores slow other joins?](timing-the-work-on-cold-stores.md)
 - [Healing a cold store](healing-a-cold-store.md)
 - [A join at the largest size](a-join-at-the-largest-size.md)
 - [A slow volume, shared among blocks, answers and compaction](a-slow-volume-shared-with-answers.md)

@@ -115,4 +115,6 @@ A trading joiner gets 35 to 40 MB a second, and the rate for a convoy comes from
 - **What a joiner has skipped costs the servers a full read.** So a stagger of a fifth of the join costs about as much again.
 - **A joiner cannot tell whether a server's disk or its uplink is the limit.** Eight joiners on four fast servers trade, though a convoy might be quicker. That was not tried.
 - **One joiner is at 1.11 times its limit.** Its first 2 s bring under 90 MB a second, while every server reads the code. The volume is then busy for about 95% of the time.
-- Busy spells on the chain, and less than 512 MiB at this size, were not tried with several joiners.
+- **Busy spells fill the servers' volumes.** With twice the changes for 8 s in every 20, the pair took 81 and 108 s, and the servers fell four roots behind. In a spell a server made 3,000 reads a second and sent 5 to 10 MB.
+- **With 384 MiB on the joiners** the pair took 42 and 67 s. The second made 80,000 reads.
+- **A convoy [copes badly with the loss of its servers](bugs/sync/convoy-loses-its-servers.md).**

@@ -59,3 +59,8 @@ To mend it, save the blocks that have been compared beside the failed comparison
 | One call links a far head, in place of parent hashes† | Allowed as a way to choose the head, for which the source is trusted. A floor still needs hashes. The review did not trace every use of that link. |
 | A node says `synced` later after a replay, and old blocks outrank garbage | No row is narrowed. |
 | The README's first issue no longer mentions a peer that has lost its state† | The case is still there for copied folders, earlier releases and point 1. The README should keep a sentence on it. |
+
+## What came of it
+
+All four points were mended afterwards, and a third reader compared the tests again. No assertion was dropped or loosened.
+One input is easier: in `convoys.rs` the machine has 300,000 bytes and not 10,000, since the slack of a convoy is now a quarter of that. The reader accepted that.

@@ -13,6 +13,10 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [Two damaged nodes without parity do not mend each other if a block between them has changed the lost slots](damage/pair-a-block-apart.md#what-is-left) | `known_issue_two_nodes_without_parity_mend_each_other_if_the_block_between_them_has_changed_the_lost_slots` |
 | [Old blocks that released peers have only on disk can cross a thin link twice](following/old-blocks-come-twice.md#what-is-left) | `known_issue_so_do_those_that_released_peers_have_only_on_disk` |
 | [Calls and a root source's answers come on top of `--memory`](ethereum/calls-and-answers-pass-memory.md) | `known_issue_one_heavy_call_takes_more_than_the_least_setting_has_for_it` |
+| [A restored node vouches for itself through a follower that has no record of it](blocks/restored-node-without-records.md) | none yet |
+| [A call runs at a block whose EVM was seen to differ](ethereum/difference-is-forgotten.md) | none yet |
+| [A convoy that loses its fast servers is slow, or never ends](sync/convoy-loses-its-servers.md) | none yet |
+| [A joiner once refused a root that its status named](following/held-root-is-refused-once.md) | none yet |
 | [A limit on `eth_call` alone pauses the following](ethereum/sources-that-limit-calls.md) | `known_issue_a_node_follows_a_source_that_limits_only_its_calls` |
 | [No call runs if the source takes no block hash in a call](ethereum/sources-that-limit-calls.md) | `known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call` |
 | [ethers misses a block that comes between its first calls](ethereum/ethers-waits-for-another-block.md) | `known_issue_ethers_misses_a_block_that_comes_between_its_first_calls` |
@@ -562,6 +566,8 @@ Root sources, other clients, and forks of a pinned state.
 - [A pinned backup ran calls under another fork than its node's `--evm-fork`](ethereum/pin-forgets-the-chosen-fork.md)
 - [A described fork counted only from its own time on](ethereum/described-fork-is-ignored-before-its-time.md)
 - [The comparison with the source's EVM could be skipped, or could wait behind a client's requests](ethereum/probe-is-skipped.md)
+- [One HTTP 429 ended the comparisons of the EVM](ethereum/one-pause-ends-the-comparisons.md)
+- [Threads piled up behind the saves of the forks](ethereum/saves-of-forks-pile-up.md)
 - [The node did not record which blocks' EVM had agreed](ethereum/compared-blocks-are-forgotten.md)
 - [A source that limits or fails only `eth_call` stopped reads, calls or a return](ethereum/sources-that-limit-calls.md)
 - [A node's first search for logs failed if the source had pruned old receipts](ethereum/first-search-needs-pruned-receipts.md)
