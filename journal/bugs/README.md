@@ -16,6 +16,7 @@ A test whose name begins with `known_issue_` runs with the others, and is expect
 | [A restored node vouches for itself through a follower that has no record of it](blocks/restored-node-without-records.md) | none yet |
 | [A call runs at a block whose EVM was seen to differ](ethereum/difference-is-forgotten.md) | none yet |
 | [A convoy that loses its fast servers is slow, or never ends](sync/convoy-loses-its-servers.md) | none yet |
+| [Four joiners did not finish after their server died](sync/orphans-did-not-finish.md) | the story `orphans`, now and then |
 | [A joiner once refused a root that its status named](following/held-root-is-refused-once.md) | none yet |
 | [A limit on `eth_call` alone pauses the following](ethereum/sources-that-limit-calls.md) | `known_issue_a_node_follows_a_source_that_limits_only_its_calls` |
 | [No call runs if the source takes no block hash in a call](ethereum/sources-that-limit-calls.md) | `known_issue_calls_run_although_the_source_takes_no_block_hash_in_a_call` |
